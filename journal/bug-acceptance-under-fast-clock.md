@@ -7,13 +7,13 @@ office without any command, and destroyed the only copy of a row.
 
 **Cause.** Every position with a creation time before the acceptance counted as superseded.
 
-**Fix.** A source can lose positions only where an epoch ends, so times count only until an epoch has ended after the acceptance. From then on a position needs
-proof: its epoch had ended at the acceptance, or its office reports an earlier acceptance.
+**Fix.** A source can lose positions only where an epoch ends. Once one has ended after the acceptance, a position's time no longer counts if it is in that epoch,
+if its office reports the current acceptance, or if the next server run began before the acceptance by the clock.
 
-**Rejected.** An office that reports the current acceptance proves nothing, because an office also adopts it when a relay welcomes it for a reconciliation.
-Comparing the clock at the restart with the acceptance misses a restore after the clock has caught up.
+**Rejected.** Ignoring times after any restart needs no clock, but an office that was dark during a restore would then need a second `accept-history`.
+The current acceptance alone proves nothing, because an office also adopts it when a relay welcomes it for a reconciliation.
 
-**Cost.** An office that cannot report its acceptance, is in an epoch that the source has lost entirely, and first connects after a further restart of the source,
-needs a second `accept-history`. It keeps its rows until then.
+**What stays.** An office keeps its acceptance only in memory. So it is still rewound if it has restarted, its whole epoch is lost, its position precedes the
+wrong time, and the restore follows that time.
 
 **Test.** `HistoryTest.acceptanceUnderFastClockSupersedesNoLaterLoss`.

@@ -9,19 +9,25 @@ import java.util.Set;
  *
  * @param lastHorizons the last horizon of each epoch, and {@link Long#MAX_VALUE} for the current epoch
  * @param acceptedMicros when an operator last accepted this history as the replacement of all others, or 0
- * @param supersededMicros the creation time up to which positions are superseded: {@code acceptedMicros}, or 0 once an epoch has
- *     ended since. The source may have lost later positions there, and a corrected clock gives those an earlier time.
+ * @param supersededMicros the creation time up to which positions are superseded: {@code acceptedMicros}, or 0 if the source's
+ *     clock is known to have been behind that since
  * @param supersededEpochs the epochs that had ended in this history at the acceptance
+ * @param laterEndedEpochs the epochs that have ended since. The source may have lost later positions at each such end.
  */
 public record History(
-        Map<Long, Long> lastHorizons, long acceptedMicros, long supersededMicros, Set<Long> supersededEpochs) {
+        Map<Long, Long> lastHorizons,
+        long acceptedMicros,
+        long supersededMicros,
+        Set<Long> supersededEpochs,
+        Set<Long> laterEndedEpochs) {
     public History {
         lastHorizons = Map.copyOf(lastHorizons);
         supersededEpochs = Set.copyOf(supersededEpochs);
+        laterEndedEpochs = Set.copyOf(laterEndedEpochs);
     }
 
     public History(Map<Long, Long> lastHorizons, long acceptedMicros) {
-        this(lastHorizons, acceptedMicros, acceptedMicros, Set.of());
+        this(lastHorizons, acceptedMicros, acceptedMicros, Set.of(), Set.of());
     }
 
     public boolean containsPosition(Position position) {
@@ -33,7 +39,12 @@ public record History(
      * stays writable goes on issuing positions after the acceptance.
      */
     public boolean supersedesPosition(Position position) {
-        return position.createdMicros() <= supersededMicros || supersededEpochs.contains(position.epoch());
+        return isSupersededByEpoch(position)
+                || (position.createdMicros() <= supersededMicros && !laterEndedEpochs.contains(position.epoch()));
+    }
+
+    private boolean isSupersededByEpoch(Position position) {
+        return position.equals(Position.NONE) || supersededEpochs.contains(position.epoch());
     }
 
     /**
@@ -42,6 +53,9 @@ public record History(
      * earlier acceptance, and a promoted standby of this server has the same.
      */
     public boolean supersedesPosition(Position position, long otherAcceptedMicros) {
+        if (otherAcceptedMicros == acceptedMicros && !laterEndedEpochs.isEmpty()) {
+            return isSupersededByEpoch(position);
+        }
         return supersedesPosition(position)
                 || (!lastHorizons.containsKey(position.epoch()) && otherAcceptedMicros < acceptedMicros);
     }

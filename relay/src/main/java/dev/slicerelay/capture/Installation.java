@@ -83,20 +83,22 @@ public final class Installation {
     }
 
     public static History readHistory(Connection connection) throws SQLException {
-        record Epoch(long id, long lastHorizon, long acceptedMicros, boolean superseded) {}
+        record Epoch(long id, long lastHorizon, long acceptedMicros, boolean superseded, boolean precedesClockReset) {}
         List<Epoch> epochs = Sql.queryRows(
                 connection,
                 Sql.getResource(Installation.class, "read-epochs.sql"),
-                row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4)),
+                row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4), row.getBoolean(5)),
                 Long.MAX_VALUE);
         long acceptedMicros = epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros();
-        boolean hasEpochEndedSince =
-                epochs.stream().anyMatch(epoch -> !epoch.superseded() && epoch.lastHorizon() != Long.MAX_VALUE);
         return new History(
                 epochs.stream().collect(Collectors.toMap(Epoch::id, Epoch::lastHorizon)),
                 acceptedMicros,
-                hasEpochEndedSince ? 0 : acceptedMicros,
-                epochs.stream().filter(Epoch::superseded).map(Epoch::id).collect(Collectors.toSet()));
+                epochs.stream().anyMatch(Epoch::precedesClockReset) ? 0 : acceptedMicros,
+                epochs.stream().filter(Epoch::superseded).map(Epoch::id).collect(Collectors.toSet()),
+                epochs.stream()
+                        .filter(epoch -> !epoch.superseded() && epoch.lastHorizon() != Long.MAX_VALUE)
+                        .map(Epoch::id)
+                        .collect(Collectors.toSet()));
     }
 
     static boolean hasSchema(Connection connection) throws SQLException {

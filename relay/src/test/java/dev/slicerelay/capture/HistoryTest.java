@@ -92,9 +92,18 @@ class HistoryTest {
                 History history = feed.sink.getHistory();
                 assertThat(history.supersedesPosition(lost, history.acceptedMicros()))
                         .isFalse();
+                assertThat(history.supersedesPosition(lost)).isFalse();
+
+                // As if the clock had reached the acceptance before the restore.
+                database.execute("UPDATE slicerelay.installation SET history_accepted_at = pg_postmaster_start_time()");
+                history = Installation.readHistory(feed.source);
+                assertThat(history.supersedesPosition(lost, history.acceptedMicros()))
+                        .isFalse();
+
                 new Installer(feed.source).acceptHistory();
-                assertThat(Installation.readHistory(feed.source).supersedesPosition(lost))
-                        .isTrue();
+                server.restart();
+                insertItem(database, feed, 4);
+                assertThat(feed.sink.getHistory().supersedesPosition(lost)).isTrue();
             }
         }
     }

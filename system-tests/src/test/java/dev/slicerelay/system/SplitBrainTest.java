@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -70,6 +71,39 @@ class SplitBrainTest {
         promotedRelay.start();
         fixture.awaitExactSlices();
         assertThat(readNames(office, "customer")).containsExactly("promoted");
+    }
+
+    @Test
+    void restartedOfficeLeavesRestartedFormerPrimary() {
+        fixture.allowWarning(FaultWarnings.LOST_DATABASE);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        fixture.allowWarning(FaultWarnings.FOREIGN_HISTORY);
+        ShopSchema.install(fixture);
+        RelayProcess formerRelay = cluster.startRelay(formerSource);
+        RelayProcess promotedRelay = cluster.startRelay(standby.getDatabase("source"));
+        promotedRelay.kill();
+        OfficeProcess office = cluster.startOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        standby.awaitReplay(former);
+        standby.promote();
+        endpoint.setTargetPort(standby.getPort());
+        cluster.runHelperCommand("accept-history").requireSuccess();
+        former.restart();
+        renameAtFormerPrimary(office, "after acceptance");
+
+        office.stop();
+        formerRelay.stop();
+        promotedRelay.start();
+        office.start();
+        Polling.waitUntil(
+                "the office is rejected or reconciled",
+                ClusterFixture.TIMEOUT,
+                () -> office.readLog().contains("FOREIGN_HISTORY")
+                        || !readNames(office, "customer").contains("after acceptance"));
+
+        KnownIssue.expectFailure(
+                "A restarted office of a restarted former primary needs a second accept-history",
+                () -> assertThat(readNames(office, "customer")).doesNotContain("after acceptance"));
     }
 
     private void renameAtFormerPrimary(OfficeProcess office, String name) {
