@@ -228,7 +228,9 @@ final class Auditor {
     private boolean reserveBackgroundAudit() {
         OfficeReport report = latestReport.get();
         return runtime.getNanos() - lastAuditNanos.get() >= computeIntervalNanos(minInterval, report, backoffCount)
-                && budget.tryReserve(report.auditRequested(), report.rowCount());
+                && (report.auditRequested()
+                        ? budget.tryReserveRequested(officeId, backoffCount > 0, report.rowCount())
+                        : budget.tryReserveRoutine(report.rowCount()));
     }
 
     static long computeIntervalNanos(Duration minInterval, OfficeReport report, int backoffCount) {
