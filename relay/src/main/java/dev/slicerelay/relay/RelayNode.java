@@ -4,6 +4,7 @@ import dev.slicerelay.admin.CommandHandler;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.PauseKeeper;
 import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.DeliveryHub;
@@ -44,6 +45,7 @@ public final class RelayNode implements AutoCloseable {
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
     private static final String SPILL_DIRECTORY = "spill";
     private static final String CREDENTIALS_DIRECTORY = "credentials";
+    private static final String PAUSES_FILE = "pauses";
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
@@ -98,6 +100,9 @@ public final class RelayNode implements AutoCloseable {
                 Collections.min(List.of(
                         MAX_CHECKPOINT_INTERVAL, options.journalRetention().dividedBy(4)))));
         resources.add(replica::writeCheckpoint);
+        PauseKeeper pauses = new PauseKeeper(options.dataDirectory().resolve(PAUSES_FILE));
+        replica.setPolicyFilter(pauses::addLostPauses);
+        publisher.setPollListener(pauses::synchronizeIfDue);
         FeedThread feedThread = addResource(new FeedThread(
                 source,
                 replica,

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private DroppedKeyGuard droppedKeyGuard = new DroppedKeyGuard();
 
     private Consumer<Position> checkpointListener = _ -> {};
+    private UnaryOperator<DeliveryPolicy> policyFilter = UnaryOperator.identity();
     private volatile @Nullable SliceStore sliceStore;
     private volatile @Nullable LoadedStore store;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
@@ -79,6 +81,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Sets the receiver of each position from which a restart can continue. It is called on the capture thread. */
     public void setCheckpointListener(Consumer<Position> listener) {
         checkpointListener = listener;
+    }
+
+    /** Sets the function that turns each policy of the source into the one to follow. It is called on the capture thread. */
+    public void setPolicyFilter(UnaryOperator<DeliveryPolicy> filter) {
+        policyFilter = filter;
     }
 
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE} if none can lead to {@code definition}. */
@@ -219,7 +226,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void applyPolicy(DeliveryPolicy policy) {
-        droppedKeyGuard.setPolicy(policy);
+        droppedKeyGuard.setPolicy(policyFilter.apply(policy));
         publishPolicy();
     }
 

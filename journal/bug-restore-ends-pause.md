@@ -1,0 +1,21 @@
+# A restore of the source ended a pause
+
+**Found by** a reviewer of the manual (a model), where it was a known exception.
+
+**Symptom.** The source was restored to a backup from before `pause`. After `accept-history`, the paused office received deliveries, and lost the
+rows that the operator had paused it to protect.
+
+**Cause.** Only the source stored pauses.
+
+**Fix.** The source records the latest `pause` or `resume` of each office with its clock (`PauseCommands`). Each relay saves those commands in its
+data directory (`PauseKeeper`). A pause that the source lacks, and has not overridden by a later command, is added to every policy that the relay follows,
+and written back. The relay also polls the commands, because the usual reason for a restore, such as a dropped table, blocks its feed. It writes nothing
+while a restore is loading the tables. `--new-installation` gives the commands a new scope, so a copy inherits no lost pause.
+
+**Rejected.** A counter cannot order a lost pause and a resume after the restore, because both histories issue the same numbers. A pause at the office needs
+a new protocol, and misses an office that is offline. Pausing every office at `accept-history` would break its promise to reconcile them.
+
+**What stays.** A pause that no remaining relay has seen exists nowhere. A relay that lacks it follows the source until one that has it starts. If the
+restored server's clock is behind the lost pause, a `resume` before the write-back must be repeated.
+
+**Tests.** `RestoredPauseTest`.
