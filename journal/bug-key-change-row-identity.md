@@ -24,6 +24,9 @@ Rejected:
 - Matching by one unique value alone. Two rows that exchange that value look the same as two that exchange their keys.
 - A NULL key for a retained row. PostgreSQL allows none in a primary key.
 
+**Cost.** If the new key is a true copy that the office never received, a row that nothing else identifies used to keep its local values, and now has them
+saved. Row 2 in `ColumnMigrationTest.localValuesFollowAWiderCopyWithoutThePreviousKey` is one: a changed value looks the same as a new key.
+
 **What stays, and why.** The office never receives a row outside its slice, so it cannot know such a row's new key.
 
 - A retained row therefore has a placeholder. If the key's type has no unused value, or the office cannot generate one, the table is still emptied.

@@ -321,7 +321,8 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         office.reconcileRows("item|1|9", "item|2|1", "item|3|2");
 
-        assertThat(office.queryRows("SELECT shelf FROM item WHERE id <= 3")).containsExactly("null", "null", "null");
+        assertThat(office.queryRows("SELECT shelf FROM item")).containsExactlyInAnyOrder("null", "null", "null", "s1");
+        assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED");
         assertThat(office.queryRows("SELECT size FROM item JOIN note ON item_id = id_retired"))
                 .containsExactly("1");
         assertThat(office.queryRows("SELECT key_columns, value FROM _slicerelay_local_value"))
@@ -499,6 +500,24 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT * FROM part")).containsExactlyInAnyOrder("1|1", "3|3");
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|d", "HELD part|4");
+    }
+
+    @Test
+    void refusedParentKeepsItsCascadingChildThroughANewKey() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE item (id integer PRIMARY KEY, size integer)",
+                "CREATE TABLE part (id integer PRIMARY KEY, item_id integer REFERENCES item ON DELETE CASCADE)");
+        String part = "part: id integer; item_id integer > item.id";
+        office.setSchema(TestSchemas.parseSchema("item: id integer; size integer", part));
+        office.reconcileRows("item|1|0", "item|2|0", "item|3|0", "part|1|1", "part|2|2", "part|3|3");
+        office.addRefusal("item", "UPDATE", "new.id = 3");
+        office.setSchema(TestSchemas.parseSchema("item: id integer unique; size integer; code text key", part));
+
+        office.reconcileRows("item|1|9|a", "item|3|9|c", "part|1|1", "part|3|3");
+
+        assertThat(office.queryRows("SELECT id, size, code FROM item")).containsExactlyInAnyOrder("1|9|a", "3|0|c");
+        assertThat(office.queryRows("SELECT * FROM part")).containsExactlyInAnyOrder("1|1", "3|3");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|c");
     }
 
     private void addNote(int id) throws SQLException {
