@@ -24,6 +24,9 @@ cover these dumps:
 - A dropped key stays pending while any DDL waits for a lock. That covers a script under `psql`, which otherwise reaches the primary keys, whose loss
   pauses delivery.
 
+An independent tester of the core (a model) let such a restore complete, which rewound the offices silently. A catalog in which every captured table is
+another relation now needs `accept-history` or `init` (`restoreOfAllTablesAwaitsAcceptHistory`).
+
 **Still open.** Such a script that is killed or suspended between the foreign keys and the primary keys is, statement for statement, a migration that
 drops foreign keys. So is a `pg_restore` that is killed there while no relay runs.
 

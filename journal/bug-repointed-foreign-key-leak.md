@@ -13,7 +13,10 @@ the first batch that adds a row of one to a slice until the switch (`DroppedKeyG
 
 Rejected: never deferring a dropped key, which pauses deliveries in the common case, and removes the parents between a quick drop and re-add.
 
-**Cost.** Deliveries pause for the preparation of a repointed key, and for the rest of a dropped key's preparation once it would bring a parent
+A later independent tester of the core (a model) renumbered the parents, so that another list took a key that the office held. The store sees that as an
+update, and the guard let it pass. It now withholds updates of such a parent too (`droppedKeyBringsNoRenumberedParent`).
+
+**Cost.** Deliveries pause for the preparation of a repointed key, and for the rest of a dropped key's preparation once it would bring or update a parent
 or the relay has restarted.
 
 **Test.** `PendingChangeGuardTest.keyToOtherParentColumnIsActiveAtOnce` and `droppedKeyBringsNoParentWhileItsRemovalIsPending`.

@@ -93,9 +93,7 @@ public final class CatalogRecorder {
         }
         RestoreMarker.requireMarker(snapshot);
         Compilations compilations = Compilations.compileRules(snapshot);
-        if (compilations.getTarget().lacksReferenceOf(rules.bindings())) {
-            RestoreSession.requireAbsent(snapshot);
-        }
+        RestoreSession.requireNoRestore(snapshot, compilations.getTarget(), rules.bindings());
         long[] tableIds = compilations.listRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds, false);
         if (!uncapturedTables.isEmpty()) {

@@ -6,7 +6,6 @@ import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Table;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a foreign key that the source has dropped from bringing rows to offices while its removal is pending. The source no longer
  * checks the referencing values, so a migration may have converted them, and they would then match unrelated parents. From the first
- * batch that adds such a parent to a slice, every office is paused until the active definition follows no dropped key.
+ * batch that adds or updates such a parent in a slice, every office is paused until the active definition follows no dropped key.
  *
  * <p>It covers one store, and is owned by the capture thread.
  */
@@ -47,18 +46,17 @@ final class DroppedKeyGuard {
                         .filter(table -> current.droppedKeyParentIds()
                                 .contains(tables.get(table).id()))
                         .anyMatch(table -> slices.getLayoutHorizons(table).creation() == horizon
-                                || hasGainedRow(changes, slices.getTableId(table), slices.getSlotLimit()));
+                                || hasRowForOffice(changes, slices.getTableId(table), slices.getSlotLimit()));
         return isPausing;
     }
 
-    private static boolean hasGainedRow(ChangeSet changes, int tableId, int slotLimit) {
+    /** An update counts, because renumbered parents take the keys of other rows. */
+    private static boolean hasRowForOffice(ChangeSet changes, int tableId, int slotLimit) {
         int fromEntry = changes.findEntry(0, ChangeSet.packRow(tableId, 0));
         int toEntry = changes.findEntry(fromEntry, ChangeSet.packRow(tableId + 1, 0));
         return fromEntry < toEntry
-                && IntStream.range(0, slotLimit).anyMatch(slot -> {
-                    BitSet gained = changes.readSelection(ChangeSet.Side.AFTER, slot, fromEntry, toEntry);
-                    gained.andNot(changes.readSelection(ChangeSet.Side.BEFORE, slot, fromEntry, toEntry));
-                    return !gained.isEmpty();
-                });
+                && IntStream.range(0, slotLimit)
+                        .anyMatch(slot -> !changes.readSelection(ChangeSet.Side.AFTER, slot, fromEntry, toEntry)
+                                .isEmpty());
     }
 }

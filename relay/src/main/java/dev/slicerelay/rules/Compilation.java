@@ -34,6 +34,15 @@ public record Compilation(
                 .anyMatch(other -> keys.stream().noneMatch(other::hasSameEnds));
     }
 
+    /** Returns whether several tables are captured, and none has a relation of {@code otherBindings}. */
+    public boolean replacesAllTablesOf(String otherBindings) {
+        List<TableIdentity> others = Bindings.parseJson(otherBindings).identities();
+        return identities.size() > 1
+                && identities.stream()
+                        .noneMatch(
+                                table -> others.stream().anyMatch(other -> other.relationId() == table.relationId()));
+    }
+
     /** Returns the object id of each table of the definition's schema. */
     public long[] getRelationIds() {
         return identities.stream().mapToLong(TableIdentity::relationId).toArray();

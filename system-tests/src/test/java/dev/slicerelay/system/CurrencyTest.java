@@ -3,6 +3,7 @@ package dev.slicerelay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
@@ -85,6 +86,22 @@ class CurrencyTest {
         cluster.getRelays().getFirst().start();
         awaitAmounts(sqlite, "$1.00|15", "$2.00|-12345.67");
         cluster.waitForOffices(cluster.getOffices());
+        cluster.runHelperCommand("verify").requireSuccess();
+
+        // Relays cannot follow a value from the connection options of init.
+        String url = fixture.getSource().jdbcUrl();
+        String yenUrl = url + (url.contains("?") ? "&" : "?") + "options=-c%20lc_monetary%3Dja_JP.UTF-8";
+        String rulesFile = cluster.getDirectory().resolve("rules.yaml").toString();
+        ClusterFixture.runInProcess(List.of("init", "--rules", rulesFile, "--source", yenUrl))
+                .requireSuccess();
+        awaitAmounts(sqlite, "100|1500", "200|-1234567");
+        CommandResult verification = cluster.runHelperCommand("verify");
+        assertThat(verification.exitStatus()).isOne();
+        assertThat(verification.stdout() + verification.stderr()).contains("lc_monetary", "run init");
+        fixture.installRules(RULES);
+        cluster.waitForOffices(cluster.getOffices());
+        assertThat(sqlite.queryRows("SELECT threshold, amount FROM fee ORDER BY 1"))
+                .containsExactly("$1.00|15", "$2.00|-12345.67");
         cluster.runHelperCommand("verify").requireSuccess();
     }
 

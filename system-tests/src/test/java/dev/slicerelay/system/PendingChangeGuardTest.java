@@ -89,6 +89,41 @@ final class PendingChangeGuardTest {
     }
 
     @Test
+    void droppedKeyBringsNoRenumberedParent() {
+        ActivationTest.suppressActivation(source);
+
+        source.execute(
+                DROP_KEY + "DELETE FROM price_list; INSERT INTO price_list VALUES (2, 5, 'foreign'), (3, 2, 'own')");
+
+        assertWaitTimesOut("5s");
+        assertThat(office.queryRows("SELECT label FROM price_list")).containsExactly("own");
+        source.execute("DROP FUNCTION skip_update CASCADE");
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void restoreOfAllTablesAwaitsAcceptHistory() {
+        fixture.allowWarning("every captured table was replaced");
+        Path dumpFile = cluster.getDirectory().resolve("source.dump");
+        runProgram("pg_dump", "--format=custom", "--table=public.*", "--file=" + dumpFile)
+                .requireSuccess();
+        fixture.commitSql("UPDATE price_list SET label = 'lost'");
+        fixture.awaitExactSlices();
+
+        runProgram("pg_restore", "--clean", "--single-transaction", dumpFile.toString())
+                .requireSuccess();
+
+        assertThat(cluster.runHelperCommand("wait", "--timeout", "5s").exitStatus())
+                .isNotZero();
+        assertThat(office.queryRows("SELECT label FROM price_list")).containsExactly("lost");
+        cluster.runHelperCommand("accept-history").requireSuccess();
+        Polling.waitUntil(
+                "the office has the restored row",
+                ClusterFixture.TIMEOUT,
+                () -> office.queryRows("SELECT label FROM price_list").contains("own"));
+    }
+
+    @Test
     void resumeWaitsForWithdrawalOfRules() {
         cluster.runHelperCommand("pause", "--all").requireSuccess();
         fixture.installRules(RULES + "  - {table: price_list, all_offices: true}\n");
