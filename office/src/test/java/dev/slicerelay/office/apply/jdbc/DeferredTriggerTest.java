@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.testkit.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -86,6 +87,18 @@ class DeferredTriggerTest {
 
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED invoice|1", "HELD line|1");
         assertThat(office.queryRows("SELECT id FROM line")).containsExactly("2");
+    }
+
+    @Test
+    void appliesValidRowsWithNoValueInCommon() throws SQLException {
+        addConstraint("INSERT ON invoice", "EXISTS (SELECT FROM invoice WHERE id = -new.id)");
+
+        office.deliverChanges("+invoice|1", "+invoice|-1", "+invoice|2");
+        office.retryExceptions();
+
+        KnownIssue.expectFailure(
+                "A deferred trigger can park valid rows that have no value in common",
+                () -> assertThat(office.listExceptions()).containsExactly("PARKED invoice|2"));
     }
 
     private void addConstraint(String event, String condition) throws SQLException {
