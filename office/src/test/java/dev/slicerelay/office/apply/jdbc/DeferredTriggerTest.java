@@ -1,8 +1,8 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.testkit.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.stream.IntStream;

@@ -2,10 +2,14 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +51,15 @@ class OpenMigrationIssuesTest {
         office.setSchema(TestSchemas.parseSchema("item: id integer", "part: id integer; item_id integer > item.id"));
         office.reconcileRows("item|1");
         List<String> references = office.queryRows("SELECT item_id FROM part");
+        assertThat(listWarningKinds()).contains(Warning.Kind.VALUE_NOT_CONVERTED);
+        office.restartOffice();
+        assertThat(listWarningKinds()).contains(Warning.Kind.VALUE_NOT_CONVERTED);
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        // The interval between two scans for this warning grows with the duration of one.
+        await().pollInSameThread()
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> !listWarningKinds().contains(Warning.Kind.VALUE_NOT_CONVERTED));
 
         KnownIssue.expectFailure(
                 "A retained row gets NULL for a reference that its new type cannot hold",
@@ -58,9 +71,17 @@ class OpenMigrationIssuesTest {
         office.executeSql("CREATE VIEW initials AS SELECT lower(id) FROM item");
         office.setSchema(TestSchemas.parseSchema("item: id integer", "part: id integer; item_id integer > item.id"));
 
+        Throwable error = catchThrowable(() -> office.reconcileRows("item|1"));
+        if (error != null) {
+            // The message does not name the view, so only its removal shows that it is the cause.
+            assertThat(error).hasMessageContaining("column \"id\"");
+            office.executeSql("DROP VIEW initials");
+            office.reconcileRows("item|1");
+        }
+
         KnownIssue.expectFailure(
                 "A local object stops an office when a key gets a type to which its values cannot be converted",
-                () -> assertThatCode(() -> office.reconcileRows("item|1")).doesNotThrowAnyException());
+                () -> assertThat(error).isNull());
     }
 
     @Test
@@ -70,5 +91,11 @@ class OpenMigrationIssuesTest {
         KnownIssue.expectFailure(
                 "An inheritance child of a replicated table stops an office",
                 () -> assertThatCode(() -> office.deliverChanges("-item|B")).doesNotThrowAnyException());
+    }
+
+    private List<Warning.Kind> listWarningKinds() {
+        return office.getDatabase().getReport().warnings().stream()
+                .map(Warning::kind)
+                .toList();
     }
 }

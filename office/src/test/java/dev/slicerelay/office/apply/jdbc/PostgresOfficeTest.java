@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresOfficeTest {
     private TestOffice office;
@@ -199,11 +201,13 @@ class PostgresOfficeTest {
         }
     }
 
-    @Test
-    void appliesACycleOfKeysThatAreNotDeferrable() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "DEFERRABLE"})
+    void appliesACycleOfKeysThatAreNotDeferrable(String options) throws SQLException {
         office.executeSql(
                 "CREATE TABLE store (id bigint PRIMARY KEY, name text, manager_id bigint)",
-                "CREATE TABLE staff (id bigint PRIMARY KEY, name text, store_id bigint CONSTRAINT works_at REFERENCES store)",
+                "CREATE TABLE staff (id bigint PRIMARY KEY, name text, store_id bigint CONSTRAINT works_at REFERENCES store "
+                        + options + ")",
                 "ALTER TABLE store ADD CONSTRAINT managed_by FOREIGN KEY (manager_id) REFERENCES staff");
 
         office.deliverChanges("+store|1|Main|1", "+staff|1|Ann|1");

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.nio.file.Path;
@@ -73,6 +74,7 @@ class PostgresRetypeTest {
         office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
 
         office.reconcileRows("item|2|20");
+        assertThat(hasTypeWarning(office)).isTrue();
         assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
         office.executeSql("COMMIT");
         office.restartOffice();
@@ -233,6 +235,12 @@ class PostgresRetypeTest {
         target.getDatabase().storeFreshness(Instant.now());
         assertThat(target.queryRows("SELECT quantity, pg_typeof(quantity) FROM item"))
                 .containsExactly(expected);
+        assertThat(hasTypeWarning(target)).as("warning of a deferred type").isEqualTo(expected.endsWith("|integer"));
+    }
+
+    private static boolean hasTypeWarning(TestOffice target) {
+        return target.getDatabase().getReport().warnings().stream()
+                .anyMatch(warning -> warning.kind() == Warning.Kind.TYPE_NOT_CONVERTED);
     }
 
     @Test
