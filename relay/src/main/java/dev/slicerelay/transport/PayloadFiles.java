@@ -83,7 +83,8 @@ final class PayloadFiles {
             return blocks.size();
         }
 
-        byte[] readBlock(int index) {
+        /** Synchronized, because the links of several threads share the position of the file. */
+        synchronized byte[] readBlock(int index) {
             return storage.readBytes(blocks.get(index));
         }
 

@@ -7,7 +7,12 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -31,6 +36,22 @@ class PayloadFilesTest {
             assertThat(files.getFileCount()).isEqualTo(2);
         }
         assertThat(files.getFileCount()).isZero();
+    }
+
+    @Test
+    void concurrentReadersGetTheirOwnBlocks(@TempDir Path directory) {
+        PayloadFiles files = new PayloadFiles(directory);
+        byte[] payload = new byte[4 << 20];
+        new SplittableRandom(1).nextBytes(payload);
+        try (PayloadFile file = files.openFile(payload);
+                ExecutorService executor = Executors.newFixedThreadPool(6)) {
+            List<CompletableFuture<byte[]>> contents = IntStream.range(0, 30)
+                    .mapToObj(_ -> CompletableFuture.supplyAsync(() -> readContent(file), executor))
+                    .toList();
+            assertThat(contents)
+                    .map(content -> Arrays.mismatch(content.join(), payload))
+                    .containsOnly(-1);
+        }
     }
 
     /** All arrays that end with the checksum of their other bytes have the same checksum. */
