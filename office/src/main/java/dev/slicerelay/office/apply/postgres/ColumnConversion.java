@@ -20,6 +20,9 @@ final class ColumnConversion {
     private static final Pattern REFERENCE =
             Pattern.compile("((?:(?:\"[^\"]*\")+|\\w+)\\.)?_slicerelay_converted_(\\d+)");
 
+    /** The old types to which a cast keeps every value. Any other cast could round the values that an object reads. */
+    private static final Pattern LOSSLESS_TYPE = Pattern.compile("(text|character varying(\\(\\d+\\))?)(\\[])?");
+
     private static final List<String> DEPENDENT_QUERIES = List.of(
             "postgres/column-policies",
             "postgres/column-views",
@@ -113,7 +116,7 @@ final class ColumnConversion {
             Target target = targets.get(Integer.parseInt(match.group(2)));
             String reference = Objects.toString(match.group(1), "") + SqlText.quoteName(target.column());
             return Matcher.quoteReplacement(
-                    castsToOldType
+                    castsToOldType && LOSSLESS_TYPE.matcher(target.fromType()).matches()
                             ? "(" + reference + "::text::"
                                     + target.fromType().replaceFirst("(?<=varying)\\(\\d+\\)", "") + ")"
                             : reference);

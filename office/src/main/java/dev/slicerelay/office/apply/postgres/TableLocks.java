@@ -30,6 +30,7 @@ final class TableLocks {
     /**
      * Locks {@code tables} for DDL. It also excludes the writers of the other replicated tables, which could hold a row that the
      * delivery needs while they wait for one of {@code tables}. A writer that outlasts {@link #WRITER_TIMEOUT} is not excluded.
+     * The foreign key checks of local tables continue, because their transactions may hold a row that a local trigger needs.
      */
     static void lockTables(SqlSession session, Collection<TableName> tables) throws SQLException {
         List<TableLock> locks = listLocks(session, tables, "ACCESS EXCLUSIVE", false);
@@ -39,7 +40,7 @@ final class TableLocks {
                             + " JOIN pg_namespace n ON n.oid = relnamespace WHERE tgname = '_slicerelay_notify'",
                     result -> new TableName(result.getString(1), result.getString(2))));
             others.removeAll(tables);
-            locks.addAll(listLocks(session, others, "EXCLUSIVE", true));
+            locks.addAll(listLocks(session, others, "SHARE", true));
         }
         acquireLocks(session, locks);
     }

@@ -100,6 +100,41 @@ class PostgresRetypeTest {
     }
 
     @Test
+    void viewThatNeedsTheOldTypeMakesNoOtherViewRound() throws SQLException {
+        office.executeSql(
+                "CREATE VIEW stock AS SELECT quantity FROM item",
+                "CREATE VIEW due AS SELECT current_date + quantity FROM item");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity double precision", PART));
+        office.reconcileRows("item|1|11", "part|1|1");
+        assertConverted(office, "11|integer");
+
+        office.executeSql("DROP VIEW due");
+        assertConverted(office, "11|double precision");
+        office.deliverChanges("~item|1|1.5");
+        assertThat(office.queryRows("SELECT quantity FROM stock")).containsExactly("1.5");
+    }
+
+    @Test
+    void migrationLetsForeignKeysOfLocalTablesCheckOtherTables() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE seen_lock (mode text)",
+                "CREATE FUNCTION record_locks() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO seen_lock"
+                        + " SELECT mode FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'other'::regclass;"
+                        + " RETURN NULL; END $$");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity integer", PART, "other: id integer"));
+        office.reconcileRows("item|1|10", "part|1|1");
+        office.executeSql("CREATE TRIGGER record AFTER UPDATE ON item FOR EACH ROW EXECUTE FUNCTION record_locks()");
+
+        office.setSchema(
+                TestSchemas.parseSchema("item: id integer; quantity integer; size integer", PART, "other: id integer"));
+        office.reconcileRows("item|1|11|1", "part|1|1");
+
+        assertThat(office.queryRows("SELECT mode FROM seen_lock"))
+                .contains("ShareLock")
+                .doesNotContain("ExclusiveLock", "AccessExclusiveLock");
+    }
+
+    @Test
     void defersRewriteOfPublishedTable() throws SQLException {
         office.executeSql("CREATE PUBLICATION items FOR TABLE item");
         office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
