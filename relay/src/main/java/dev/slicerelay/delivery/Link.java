@@ -16,6 +16,9 @@ public interface Link extends Executor {
     /** Returns a number that grows while the peer reads a large chunk. */
     long getProgressCount();
 
+    /** Returns a number that grows with any byte from the peer, also within a message. */
+    long getReadCount();
+
     /** Stops or resumes reading from the peer. */
     void setReading(boolean reading);
 

@@ -52,6 +52,7 @@ final class Session implements Link.Listener {
     private SessionState state = new Admitting(DeliveryWork.createNone());
     private OfficeReport report;
     private long lastMessageNanos;
+    private long linkReadCount;
     private int pendingExceptionPages;
     private boolean reportedReady;
     /** The phase until the office is admitted. */
@@ -156,6 +157,7 @@ final class Session implements Link.Listener {
     @Override
     public void onMessage(Message message) {
         lastMessageNanos = nanoClock.getAsLong();
+        linkReadCount = link.getReadCount();
         executor.runTask(() -> dispatchMessage(message));
     }
 
@@ -248,6 +250,10 @@ final class Session implements Link.Listener {
     }
 
     private void onTick() {
+        if (linkReadCount != link.getReadCount()) {
+            linkReadCount = link.getReadCount();
+            lastMessageNanos = nanoClock.getAsLong();
+        }
         if (isLedgerDetached()) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay has replaced its store");
         } else if (pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES
@@ -255,8 +261,8 @@ final class Session implements Link.Listener {
             rejectOffice(
                     Rejection.Reason.UNAVAILABLE, "the office sent nothing for " + silenceTimeout.toSeconds() + " s");
         } else if (state instanceof Serving serving && serving.loop().getStalledNanos() > STALL_TIMEOUT_NANOS) {
+            // The work stays resumable, because the office may be reading it from a proxy's buffer.
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the office made no progress");
-            discardWork();
         } else {
             executor.scheduleTask(this::onTick, sendHeartbeatIfDue());
             if (state instanceof Serving serving) {

@@ -4,6 +4,8 @@ import dev.slicerelay.delivery.Link;
 import dev.slicerelay.protocol.Message;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
 
 /** A {@link Link} on a Netty channel. A task that throws ends the connection, as a listener that throws does. */
@@ -11,11 +13,20 @@ import java.util.concurrent.TimeUnit;
 final class ChannelLink implements Link {
     private final Channel channel;
     private final OutboundQueue outbound;
+    private long readCount;
     private boolean closed;
 
     ChannelLink(Channel channel, PayloadFiles payloadFiles) {
         this.channel = channel;
         outbound = new OutboundQueue(channel, payloadFiles);
+        // It precedes the TLS handler, which passes on only whole records.
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                readCount++;
+                context.fireChannelRead(bytes);
+            }
+        });
     }
 
     @Override
@@ -38,6 +49,11 @@ final class ChannelLink implements Link {
     @Override
     public long getProgressCount() {
         return outbound.getWrittenBlockCount();
+    }
+
+    @Override
+    public long getReadCount() {
+        return readCount;
     }
 
     /** Continues a large chunk after the channel has become writable. */

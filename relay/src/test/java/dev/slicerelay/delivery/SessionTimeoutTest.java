@@ -142,6 +142,24 @@ class SessionTimeoutTest {
         }
     }
 
+    @Test
+    void sessionLastsWhileOneMessageArrivesSlowly() {
+        ScriptedLink link = connectOffice(Position.NONE, 0, 0, "");
+        link.completesMessages = false;
+        link.runFor(Duration.ofMinutes(1));
+        assertThat(link.listMessages(Message.Rejection.class)).isEmpty();
+    }
+
+    @Test
+    void transferInBufferOfProxyResumesAfterStallTimeout() {
+        ScriptedLink link = connectOffice(START, 0, 0, "");
+        long id = link.getBegin().transferId();
+        link.runFor(Duration.ofMinutes(16));
+        assertThat(link.listMessages(Message.Rejection.class)).hasSize(1);
+
+        assertThat(reconnectOffice(link, id, 5, "").getBegin().transferId()).isEqualTo(id);
+    }
+
     private ScriptedLink reconnectOffice(ScriptedLink link, long transferId, int chunkCount, String error) {
         link.listener.onClosed();
         link.runFor(Duration.ofMinutes(1));
@@ -170,6 +188,8 @@ class SessionTimeoutTest {
     private final class ScriptedLink implements Link {
         final Listener listener;
         long progressCount;
+        boolean completesMessages = true;
+        private long readCount;
         private final List<Message> messages = new ArrayList<>();
 
         ScriptedLink(Message.Hello hello) {
@@ -180,7 +200,10 @@ class SessionTimeoutTest {
             for (long second = 0; second < duration.toSeconds(); second++) {
                 long endNanos = nowNanos + Duration.ofSeconds(1).toNanos();
                 hub.confirmCurrent(nowNanos, HISTORY);
-                listener.onMessage(new Message.Heartbeat(true));
+                readCount++;
+                if (completesMessages) {
+                    listener.onMessage(new Message.Heartbeat(true));
+                }
                 while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
                     Task task = tasks.remove();
                     nowNanos = task.dueNanos();
@@ -214,6 +237,11 @@ class SessionTimeoutTest {
         @Override
         public long getProgressCount() {
             return progressCount;
+        }
+
+        @Override
+        public long getReadCount() {
+            return readCount;
         }
 
         @Override

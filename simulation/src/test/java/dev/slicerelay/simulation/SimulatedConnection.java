@@ -143,6 +143,11 @@ final class SimulatedConnection {
         }
 
         @Override
+        public long getReadCount() {
+            return 0;
+        }
+
+        @Override
         public void execute(Runnable task) {
             relayThread.execute(task);
         }

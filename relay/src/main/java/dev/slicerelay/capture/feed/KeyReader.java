@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,7 +23,9 @@ import java.util.stream.IntStream;
 /** Reads single rows of a locked leaf relation by key, at a pinned horizon. */
 final class KeyReader {
     private static final int KEYS_PER_QUERY = 2000;
-    private static final String UNDEFINED_OPERATOR = "42883";
+
+    /** The key's type has no such operator, or this role cannot use its schema. A copy needs neither. */
+    private static final Set<String> UNUSABLE_TYPE_STATES = Set.of("42883", "42501");
 
     private final PinnedHorizon pinned;
     private final Connection connection;
@@ -72,7 +75,7 @@ final class KeyReader {
                         image -> sink.upsertRow(relation.table(), relation.getPartition(), image));
             }
         } catch (SQLException e) {
-            if (!Source.isDataError(e) && !UNDEFINED_OPERATOR.equals(e.getSQLState())) {
+            if (!Source.isDataError(e) && !UNUSABLE_TYPE_STATES.contains(String.valueOf(e.getSQLState()))) {
                 throw e;
             }
             connection.rollback(savepoint);
