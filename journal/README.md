@@ -111,3 +111,108 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Slicing two applications' schemas from the manual](application-schemas.md)
 - [Partitions that another role owns](other-roles-partitions.md)
 - [Measuring the release against 0a2237c](release-measurements.md)
+
+## Bugs
+
+- [Limits that remain, and why](forced-limits.md)
+- [An acceptance under a fast clock also accepted later losses](bug-acceptance-under-fast-clock.md)
+- [An added enum column with a default stopped PostgreSQL offices](bug-added-enum-column-default.md)
+- [One row overwrote another after a key got a new collation](bug-altered-key-collation.md)
+- [A hand edit could wait half an hour for its audit](bug-audit-queue.md)
+- [The documented `.backup` never ended at a busy office](bug-backup-never-ends.md)
+- [The blue/green move approved a withheld table, and blocked writers](bug-blue-green-move.md)
+- [A delivery in a proxy's buffer started again after 15 minutes](bug-buffered-transfer.md)
+- [A delivery cascaded into local tables](bug-cascading-delivery.md)
+- [An application's checkpoint deadlocked with an audit](bug-checkpoint-deadlock.md)
+- [A change of case emptied an office with a citext id](bug-citext-office-id-case.md)
+- [A restore with `--clean` removed a table from the offices](bug-clean-restore-empties-offices.md)
+- [Client keys that `psql` accepts were refused](bug-client-key-formats.md)
+- [`token create --all` kept files with which no office could connect](bug-create-all-keeps-retired-pin.md)
+- [One invalid invoice kept the valid ones parked](bug-deferred-trigger.md)
+- [Deleted journal records were skipped](bug-deleted-journal-records.md)
+- [A dropped column showed its default in SQLite](bug-dropped-column-default.md)
+- [`accept-history --dry-run` omitted lost columns and tables](bug-dry-run-omits-schema.md)
+- [`init` sent an excluded table after a swap](bug-excluded-table-after-swap.md)
+- [A swap under an exclusion constraint stayed parked](bug-exclusion-cycle.md)
+- [`explain` called a row current at an office that lacked its new column](bug-explain-added-column.md)
+- [A failed lookup of a parent stopped a PostgreSQL office](bug-failed-reference-lookup.md)
+- [A failing office made its relay's disk use grow without limit](bug-failing-office-pins-images.md)
+- [No audit repaired a number that was written back as text](bug-float-text-edit.md)
+- [An unchanged freshness time hid a hand edit](bug-freshness-hides-edit.md)
+- [Tables and columns were mistaken for others after a restore or move](bug-identity-across-histories.md)
+- [An omitted column was sent under an included name](bug-included-name-reveals-column.md)
+- [A change of the key lost local values, or gave them to other rows](bug-key-change-row-identity.md)
+- [A key's type in an inaccessible schema stopped all deliveries](bug-key-type-privilege.md)
+- [A migration cleared the local values of a table without a key](bug-keyless-local-values.md)
+- [A row that needed more than 15 minutes was sent again without end](bug-large-row-stall-timeout.md)
+- [`ledger` listed keys that the office never had](bug-ledger-foreign-history.md)
+- [A listener's checked exception reached the office](bug-listener-checked-exception.md)
+- [An application's collation stopped migrations in SQLite](bug-local-collation-stops-migration.md)
+- [A source column with the name of a local one stopped the office](bug-local-column-name.md)
+- [A local object that prevented a change of type stopped the office](bug-local-object-stops-retype.md)
+- [A replicated table with the name of a local one stopped the office](bug-local-table-name.md)
+- [An open local transaction failed every retry](bug-locked-retained-row.md)
+- [A listener missed a delivery whose commit response was lost](bug-lost-commit-response.md)
+- [An entry forgot a renamed table or column that was recreated](bug-lost-renamed-binding.md)
+- [A copy of thousands of partitions filled the source's lock table](bug-many-partitions-lock-table.md)
+- [A migration deadlocked with a local writer at each attempt](bug-migration-deadlock-livelock.md)
+- [A migration deadlocked with a local writer](bug-migration-deadlocks-writer.md)
+- [A migration in SQLite skipped a local cascade](bug-migration-skips-local-cascade.md)
+- [Mistyped arguments exposed secrets](bug-mistyped-secrets.md)
+- [`money` was wrong after a change of `lc_monetary`](bug-money-after-locale-change.md)
+- [A new column arrived without the table that it references](bug-new-reference-without-parent.md)
+- [An office never read its token for a new certificate](bug-new-token-file-ignored.md)
+- [Tokens got another branch's slice after a migration of the offices table](bug-office-id-changes-meaning.md)
+- [Side effects of fixes that are still open](bug-open-side-effects.md)
+- [A fix for exposed secrets exposed others](bug-password-in-usage-error.md)
+- [Returning rows got each other's local row numbers](bug-permuted-local-rowid.md)
+- [A column that returned with another type kept its old one](bug-readded-column-type.md)
+- [A recreated enum stopped all deliveries](bug-recreated-enum-stalls-relay.md)
+- [Rows that waited only for each other were never applied](bug-reference-cycles.md)
+- [`max_removal_percent` does not count rows that a new foreign key holds](bug-removal-limit-held-rows.md)
+- [A migration escaped `max_removal_percent`](bug-removal-limit-migration.md)
+- [A resumed transfer escaped `max_removal_percent`](bug-removal-limit-resume.md)
+- [A view that uses an application's module did not follow a rename](bug-rename-skips-extension-view.md)
+- [A predicate forgot a renamed label when its column became text](bug-renamed-label-retyped-column.md)
+- [Repeated DDL kept a change pending without end](bug-repeated-ddl-starves-pending-change.md)
+- [A repointed foreign key sent another office's rows](bug-repointed-foreign-key-leak.md)
+- [A restart after `accept-history` stopped capture for good](bug-restart-after-accept-history.md)
+- [An office that was killed during a long statement refused to restart](bug-restart-while-backend-lives.md)
+- [A restore of the source ended a pause](bug-restore-ends-pause.md)
+- [A restore left the source without a certificate](bug-restore-of-retired-certificate.md)
+- [A saved local reference was not restored](bug-restore-precedes-local-parent.md)
+- [A running relay made `pg_restore` fail](bug-restore-trigger-conflict.md)
+- [`resume` sent the rows of withdrawn rules](bug-resume-before-withdrawal.md)
+- [After `resume`, an office applied a removal that had been undone](bug-resume-replays-undone-removal.md)
+- [A shorter type truncated the value of a retained row](bug-retained-value-truncated.md)
+- [A reused office id served the old token](bug-reused-office-id.md)
+- [A token could not be revoked after a restore had lost its branch](bug-revocation-of-lost-branch.md)
+- [A schema with the name of the office's role hid the office's enums](bug-role-named-schema.md)
+- [A rotation overwrote a newly installed token](bug-rotation-overwrites-token.md)
+- [A rules file from PowerShell or a web page was refused](bug-rules-file-encodings.md)
+- [An empty table made a renumbered key count as a copy](bug-saved-values-of-empty-table.md)
+- [A large row for several offices was corrupted](bug-shared-payload-corrupts-rows.md)
+- [Local values took another label's meaning](bug-shifted-enum-labels.md)
+- [Three large changes have taken over 60 seconds](bug-slow-large-changes.md)
+- [An office on a slow link reconnected without end](bug-slow-link-reconnects.md)
+- [Slow offices with a large row stopped a healthy office](bug-slow-offices-hold-large-rows.md)
+- [An office with a slow uplink was never compared](bug-slow-uplink.md)
+- [A snapshot that spans a migration sees old rows under the new schema](bug-snapshot-spans-migration.md)
+- [A staging copy showed the original's relay as its own](bug-staging-on-same-server.md)
+- [A `resume` permitted later removals too](bug-stale-removal-exemption.md)
+- [Offices received a change that the synchronous standby lacked](bug-standby-down-restart.md)
+- [A relay exited if the source had no free connection at its start](bug-start-without-free-connection.md)
+- [A swap that leaves no temporary value (open)](bug-swap-without-temporary-value.md)
+- [Delivery stalled after many unrelated transactions](bug-transaction-id-gap.md)
+- [A local trigger's delete cascaded into replicated rows](bug-trigger-cascades-into-replicated-rows.md)
+- [A table's ON CONFLICT clause made its trigger fail](bug-trigger-conflict-policy.md)
+- [A retained row got NULL for a value that its new type could not hold](bug-unconverted-value-becomes-null.md)
+- [An undeletable row stays without its parent under a new foreign key](bug-undeletable-orphan.md)
+- [Another role's table stopped a PostgreSQL office](bug-unreadable-local-table.md)
+- [A local report job kept a large delivery from committing](bug-unrelated-ddl-livelock.md)
+- [One row with no UTF-8 form stopped all offices](bug-untranslatable-text.md)
+- [Views and full-text indexes lost a renamed column](bug-view-after-column-swap.md)
+- [A view that needed a column's old type made other views round](bug-view-cast-rounds-values.md)
+- [A write to a new column was lost in a table with a virtual column](bug-virtual-column-old-snapshot.md)
+- [A virtual column's value was truncated](bug-virtual-column-truncated.md)
+- [A relay with a wiped directory failed every large delivery](bug-wiped-directory-idle-source.md)

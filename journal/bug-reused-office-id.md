@@ -6,6 +6,6 @@
 
 **Fix.** A relay records the hash of the deleted row with the absence. The tokens continue only if the row that returns has the same hash. Otherwise, or if the relay did not see the deleted row, they are suspended until `token reinstate`. The office is already empty at that time, so the suspension removes nothing.
 
-**What remains.** A deletion and an insertion that no relay sees apart equal an update of the row, and an update must not suspend an office. The journal cannot tell them apart either once it has expired. A table with no column besides its key gives no evidence at all. The README lists this.
+**What remains.** A deletion and an insertion that no relay sees apart equal an update of the row, and an update must not suspend an office. The journal cannot tell them apart either once it has expired. An independent tester (a model) also showed that the hash covers only the columns that relays capture, which is just the key if no rule reaches the table. The README lists this.
 
 **Test.** `OfficeClosureTest.tokenOutlivesOnlyDeletionOfRowThatReturnsUnchanged`.

@@ -3,11 +3,13 @@ package dev.slicerelay.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
+import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -116,6 +118,17 @@ final class OfficeIdGuardTest {
                 .ignoreException(RulesException.class)
                 .until(() -> compileInstalledRules().getOfficeIdColumn().name().equals("number"));
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void refusesConversionThatRenumbersIds() throws SQLException {
+        createToken("INSERT INTO branch VALUES (1), (2)", "2");
+        fixture.executeScript("ALTER TABLE branch ALTER id TYPE int USING id + 1");
+        Throwable error = catchThrowable(this::compileInstalledRules);
+
+        KnownIssue.expectFailure(
+                "Some migrations renumber the offices unnoticed",
+                () -> assertThat(error).isNotNull());
     }
 
     private void createToken(String schema, String officeId) throws SQLException {

@@ -17,6 +17,7 @@ import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class KnownIssuesTest {
             relay.start();
             source.execute("DELETE FROM price");
 
-            KnownIssue.expectFailure("A lock after a rewrite", () -> assertOfficeBecomesCurrent("20s"));
+            expectStall("A lock after a rewrite");
         }
         fixture.awaitExactSlices();
     }
@@ -89,7 +90,7 @@ class KnownIssuesTest {
         try {
             source.execute("DELETE FROM price");
 
-            KnownIssue.expectFailure("A frozen process", () -> assertOfficeBecomesCurrent("30s"));
+            expectStall("A frozen process");
         } finally {
             CommandResult.run(List.of("sh", "-c", "kill -CONT $0", pid)).requireSuccess();
         }
@@ -112,6 +113,61 @@ class KnownIssuesTest {
         KnownIssue.expectFailure(
                 "A large row on a link that breaks",
                 () -> assertThat(link.getDownstreamByteCount() - startByteCount).isLessThan(6_000_000));
+    }
+
+    @Test
+    void officeNeverConnectsOverLongRoundTrip() {
+        fixture.allowWarning("Cannot connect to relay");
+        TcpProxy link = cluster.startProxy(relay.getPort());
+        OfficeProcess office = startOffice(DatabaseKind.SQLITE, link.getAddress());
+        office.stop();
+        link.setDelay(Duration.ofMillis(3_500));
+        source.execute("DELETE FROM price");
+        office.start();
+
+        expectStall("A round trip above 6 seconds");
+    }
+
+    @Test
+    void keyDroppedBesideUnrelatedRestoreStopsDeliveries() throws SQLException {
+        fixture.allowWarning("Capture is blocked");
+        source.execute("ALTER TABLE price ADD staging_id int CONSTRAINT staged REFERENCES staging");
+        startOffice(DatabaseKind.SQLITE, relay.getAddress());
+        try (Connection restore = source.connect()) {
+            Queries.execute(restore, "SET application_name = 'pg_restore'");
+            source.execute("ALTER TABLE price DROP CONSTRAINT staged; DELETE FROM price");
+            var _ = cluster.runHelperCommand("wait", "--timeout", "10s");
+        }
+
+        int exitStatus = cluster.runHelperCommand("wait", "--timeout", "60s").exitStatus();
+
+        if (exitStatus != 0) {
+            assertThat(relay.readLog()).contains("a restore has begun");
+        }
+        KnownIssue.expectFailure(
+                "A foreign key that is dropped beside pg_restore",
+                () -> assertThat(exitStatus).isZero());
+    }
+
+    @Test
+    void untranslatableRowStaysParkedWithoutItsColumn() {
+        PostgresServer server = PostgresServer.getShared();
+        server.getDatabase("postgres").execute("CREATE DATABASE dropped_ascii TEMPLATE template0 ENCODING SQL_ASCII");
+        Database encoded = server.getDatabase("dropped_ascii");
+        encoded.execute("CREATE TABLE branch (id int PRIMARY KEY, memo text); INSERT INTO branch VALUES (1, E'\\x81')");
+        try (LocalCluster other = new ClusterFixture(encoded).getCluster()) {
+            other.installRules("{offices: branch, rules: [{table: branch, all_offices: true}]}");
+            other.startRelay();
+            OfficeProcess office = other.startOffice("1", DatabaseKind.SQLITE);
+            other.waitForOffices(List.of(office));
+            encoded.execute("ALTER TABLE branch DROP memo");
+            other.waitForOffices(List.of(office));
+            long rowCount = office.getDatabase().queryLong("SELECT count(*) FROM branch");
+
+            KnownIssue.expectFailure(
+                    "A row with no UTF-8 form stays parked without that column",
+                    () -> assertThat(rowCount).isOne());
+        }
     }
 
     @Test
@@ -140,9 +196,11 @@ class KnownIssuesTest {
         return office;
     }
 
-    private void assertOfficeBecomesCurrent(String timeout) {
-        assertThat(cluster.runHelperCommand("wait", "--office", "1", "--timeout", timeout)
-                        .exitStatus())
-                .isZero();
+    private void expectStall(String title) {
+        CommandResult result = cluster.runHelperCommand("wait", "--office", "1", "--timeout", "60s");
+        if (result.exitStatus() != 0) {
+            assertThat(result.stdout() + result.stderr()).contains("Timed out");
+        }
+        KnownIssue.expectFailure(title, () -> assertThat(result.exitStatus()).isZero());
     }
 }
