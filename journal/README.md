@@ -115,6 +115,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 ## Bugs
 
 - [Limits that remain, and why](forced-limits.md)
+- [The fault test met a damaged file of saved pauses](fault-test-damaged-pauses.md)
 - [An acceptance under a fast clock also accepted later losses](bug-acceptance-under-fast-clock.md)
 - [An added enum column with a default stopped PostgreSQL offices](bug-added-enum-column-default.md)
 - [One row overwrote another after a key got a new collation](bug-altered-key-collation.md)
