@@ -132,18 +132,19 @@ class KnownIssuesTest {
     void keyDroppedBesideUnrelatedRestoreStopsDeliveries() throws SQLException {
         fixture.allowWarning("Capture is blocked");
         source.execute("ALTER TABLE price ADD staging_id int CONSTRAINT staged REFERENCES staging");
-        startOffice(DatabaseKind.SQLITE, relay.getAddress());
+        Database office = startOffice(DatabaseKind.SQLITE, relay.getAddress()).getDatabase();
         try (Connection restore = source.connect()) {
             Queries.execute(restore, "SET application_name = 'pg_restore'");
             source.execute("ALTER TABLE price DROP CONSTRAINT staged; DELETE FROM price");
-            var _ = cluster.runHelperCommand("wait", "--timeout", "10s");
+            Polling.waitUntil(
+                    "the relay reports a restore or delivers the change",
+                    TIMEOUT,
+                    () -> relay.readLog().contains("a restore has begun")
+                            || office.queryLong("SELECT count(*) FROM price") == 0);
         }
 
         int exitStatus = cluster.runHelperCommand("wait", "--timeout", "60s").exitStatus();
 
-        if (exitStatus != 0) {
-            assertThat(relay.readLog()).contains("a restore has begun");
-        }
         KnownIssue.expectFailure(
                 "A foreign key that is dropped beside pg_restore",
                 () -> assertThat(exitStatus).isZero());
