@@ -108,6 +108,21 @@ public abstract class SchemaStatements {
 
     public abstract void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException;
 
+    /** Runs {@code update}, perhaps twice, so that no constraint refuses it which a row of {@code table} violates in other columns. */
+    public void runDespiteViolatedChecks(TableName table, SqlSession.SqlAction update) throws SQLException {
+        update.run();
+    }
+
+    /** As {@link #runDespiteViolatedChecks}, and fires no trigger. */
+    public final void runUncheckedUpdate(TableName table, SqlSession.SqlAction update) throws SQLException {
+        runDespiteViolatedChecks(table, () -> runWithoutTriggers(table, update));
+    }
+
+    /** Returns the expression with which an UPDATE gives a column its default. */
+    public String readDefaultExpression(TableName table, String columnName) throws SQLException {
+        return "DEFAULT";
+    }
+
     /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */
     public void exposeRows(List<TableName> tables) throws SQLException {}
 

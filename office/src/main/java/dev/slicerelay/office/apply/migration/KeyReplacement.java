@@ -24,12 +24,12 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes the new key into the stored rows of one table, as if the office had received it before the migration. A row that a {@link
@@ -47,6 +47,11 @@ final class KeyReplacement {
     private final RowEvidence evidence;
     private final RowMatcher matcher;
     private final KeyPlaceholders placeholders;
+
+    /** The previous keys of the rows that leave under a presumed copy, by the columns of that key and of a unique one. */
+    private final Map<List<Integer>, List<byte[]>> leavingRows = new LinkedHashMap<>();
+
+    private boolean hasUnprovenKeys;
 
     KeyReplacement(Dialect dialect, TableMapping mapping, RowEvidence evidence, RowMatcher matcher) {
         this.dialect = dialect;
@@ -66,57 +71,67 @@ final class KeyReplacement {
 
     /** Returns the previous definition with the columns that this has added. The caller rolls back after an exception. */
     Table replaceKeys() throws SQLException {
-        boolean isCopy = !matcher.hasRenumberedRows();
-        // Without the previous key, nothing else could keep the children of such a row with it.
-        boolean keepsUnprovenRows = isCopy && !evidence.keepsPreviousKey() && canResetLocalValues();
+        boolean isCopy = !matcher.hasRenumberedRows() && (mapping.hasReplacedKey() || matcher.hasCopiedKeys());
         BoundTable bound = bindTable(previous, mapping.local());
-        statements.runWithoutTriggers(
-                name, () -> matcher.scanUnmatchedRows(rows -> assignKeys(bound, rows, isCopy, keepsUnprovenRows)));
+        statements.runWithoutTriggers(name, () -> matcher.scanUnmatchedRows(rows -> assignKeys(bound, rows, isCopy)));
         detachSavedValues();
+        saveValues(bound, leavingRows);
         return mapping.reloaded() || matcher.hasChangedKeys() ? writeKeys() : previous;
     }
 
-    private boolean canResetLocalValues() throws SQLException {
-        LocalTable local = mapping.local();
-        List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(name);
-        return local.listLocalColumns(previous).stream()
-                .map(local::getColumn)
-                .allMatch(column -> column.constantDefault() != null
-                        && !(column.notNull() && column.constantDefault().equals("NULL"))
-                        && keys.stream().allMatch(key -> local.findIndex(key.parentColumns(), column.name()) < 0));
-    }
-
-    private void assignKeys(BoundTable bound, List<UnmatchedRow> rows, boolean isCopy, boolean keepsUnprovenRows)
-            throws SQLException {
+    private void assignKeys(BoundTable bound, List<UnmatchedRow> rows, boolean isCopy) throws SQLException {
         Map<List<Integer>, List<byte[]>> rowsByEntryKey = new LinkedHashMap<>();
         List<byte[]> overwrittenRows = new ArrayList<>();
+        boolean lacksPreviousKey = !evidence.keepsPreviousKey();
         for (UnmatchedRow row : rows) {
             byte[] received = row.keys().receivedKey();
-            byte[] assumed = row.keys().assumedKey();
+            byte[] assumed = isCopy ? row.keys().assumedKey() : null;
             if (placeholders.isComplete(received) && matcher.tryAssignKey(row, received, false, false)) {
                 continue;
             }
-            boolean hasAssumedKey = isCopy && !Arrays.equals(assumed, received) && placeholders.isComplete(assumed);
-            if (!hasAssumedKey || !matcher.tryAssignKey(row, assumed, false, true)) {
-                if (hasAssumedKey && keepsUnprovenRows && matcher.tryAssignKey(row, assumed, true, true)) {
-                    overwrittenRows.add(row.keys().previousKey());
-                } else {
-                    assignPlaceholder(row);
-                }
+            // The office has seen both columns equal, so saved values follow the copy too.
+            if (assumed != null
+                    && lacksPreviousKey
+                    && evidence.hasKeyValues()
+                    && matcher.tryAssignKey(row, assumed, true, false)) {
+                continue;
             }
-            List<Integer> entryKey = evidence.keepsPreviousKey() || row.uniqueKeyGroup() < 0
-                    ? previous.keyColumns()
-                    : evidence.listPreviousColumns(row.uniqueKeyGroup());
-            rowsByEntryKey
-                    .computeIfAbsent(entryKey, _ -> new ArrayList<>())
-                    .add(row.keys().previousKey());
+            List<Integer> uniqueKey = lacksPreviousKey && row.uniqueKeyGroup() >= 0
+                    ? evidence.listPreviousColumns(row.uniqueKeyGroup())
+                    : List.of();
+            if (assumed != null && matcher.tryAssignKey(row, assumed, false, true)) {
+                // Another row may get either the assumed key or the unique value, but hardly both.
+                List<Integer> entryKey = Stream.concat(previous.keyColumns().stream(), uniqueKey.stream())
+                        .distinct()
+                        .toList();
+                addRow(uniqueKey.isEmpty() ? rowsByEntryKey : leavingRows, entryKey, row);
+            } else if (assumed != null && lacksPreviousKey && matcher.tryAssignKey(row, assumed, true, true)) {
+                // Without the previous key, nothing else could keep the children of such a row with it.
+                overwrittenRows.add(row.keys().previousKey());
+                addRow(rowsByEntryKey, previous.keyColumns(), row);
+            } else {
+                assignPlaceholder(row);
+                addRow(rowsByEntryKey, uniqueKey.isEmpty() ? previous.keyColumns() : uniqueKey, row);
+            }
         }
-        LocalValues values = new LocalValues(dialect);
-        for (Map.Entry<List<Integer>, List<byte[]>> group : rowsByEntryKey.entrySet()) {
-            values.saveRows(bound, group.getKey(), bound.createKeyBatch(group.getValue(), key -> key));
-        }
+        hasUnprovenKeys |= isCopy && lacksPreviousKey && !rowsByEntryKey.isEmpty();
+        saveValues(bound, rowsByEntryKey);
         if (!overwrittenRows.isEmpty()) {
-            values.resetRows(bound, bound.createKeyBatch(overwrittenRows, key -> key));
+            new LocalValues(dialect).resetRows(bound, bound.createKeyBatch(overwrittenRows, key -> key));
+        }
+    }
+
+    private static void addRow(
+            Map<List<Integer>, List<byte[]>> rowsByEntryKey, List<Integer> entryKey, UnmatchedRow row) {
+        rowsByEntryKey
+                .computeIfAbsent(entryKey, _ -> new ArrayList<>())
+                .add(row.keys().previousKey());
+    }
+
+    private void saveValues(BoundTable bound, Map<List<Integer>, List<byte[]>> rowsByEntryKey) throws SQLException {
+        for (Map.Entry<List<Integer>, List<byte[]>> group : rowsByEntryKey.entrySet()) {
+            new LocalValues(dialect)
+                    .saveRows(bound, group.getKey(), bound.createKeyBatch(group.getValue(), key -> key));
         }
     }
 
@@ -129,9 +144,14 @@ final class KeyReplacement {
         throw new RejectedWriteException("the type of the new key has no unused value");
     }
 
-    /** Keeps the entries under a replaced column from matching the column that has taken its name. */
+    /** Keeps the entries under a replaced column from matching the column that has taken its name, or that is only presumed to be its copy. */
     private void detachSavedValues() throws SQLException {
         Map<String, String> savedNames = new HashMap<>();
+        for (Column column : previous.getColumns(previous.keyColumns())) {
+            if (hasUnprovenKeys && mapping.findSuccessor(column).isEmpty()) {
+                savedNames.put(column.name(), column.name() + "~");
+            }
+        }
         for (ColumnMapping column : mapping.columns()) {
             if (mapping.isReplacement(column)) {
                 Column replaced = requireNonNull(column.previous());
@@ -186,7 +206,7 @@ final class KeyReplacement {
         BoundTable bound = bindTable(keys, dialect.readCatalog().getTable(name));
         List<Integer> addedIndexes =
                 IntStream.range(previousKey.size(), columns.size()).boxed().toList();
-        statements.runWithoutTriggers(
+        statements.runUncheckedUpdate(
                 name,
                 () -> matcher.scanAssignments(batch -> {
                     RowBatch rows = bound.createBatch(batch, row -> concatenateKeys(row, previousKey, added));
@@ -224,7 +244,7 @@ final class KeyReplacement {
             }
         }
         SchemaObjects.dropUniqueIndexes(dialect, name, columnName);
-        statements.runWithoutTriggers(
+        statements.runUncheckedUpdate(
                 name,
                 () -> dialect.getSession()
                         .executeSql(dialect.getLocalValueSyntax().formatUpdatePrefix(mapping.local()) + " SET "

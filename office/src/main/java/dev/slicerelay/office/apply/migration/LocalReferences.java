@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps the local foreign keys to a table valid while a {@link TableMigration} replaces its key or drops columns. A foreign key
- * moves to the table's key if that is a copy of the referenced columns, and otherwise stays with those columns.
+ * moves to the table's key if that is a copy that replaces the referenced columns, and otherwise stays with those columns.
  * If another column takes the name of a dropped one, the referenced values move to a local column.
  */
 final class LocalReferences {
@@ -57,7 +57,7 @@ final class LocalReferences {
                 continue;
             }
             List<String> target;
-            if (isCopiedByKey(key.parentColumns())) {
+            if (!staysUnique(key.parentColumns()) && isCopiedByKey(key, !referencedColumns.isEmpty())) {
                 target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
             } else {
                 referencedColumns.stream()
@@ -91,7 +91,19 @@ final class LocalReferences {
         }
     }
 
-    private boolean isCopiedByKey(List<String> columns) throws SQLException {
+    /** Returns whether the source keeps {@code columns} as a unique key, and gives none of their names to another column. */
+    private boolean staysUnique(List<String> columns) {
+        List<String> newNames = columns.stream().map(this::findNewName).toList();
+        return columns.stream()
+                        .allMatch(column -> local.findIndex(newNames, column) >= 0 || !mapping.hasColumnName(column))
+                && mapping.listRemovedColumns().stream().allMatch(column -> local.findIndex(columns, column.name()) < 0)
+                && mapping.table().uniqueKeys().stream()
+                        .anyMatch(key -> local.isSameSet(newNames, SqlText.getColumnNames(mapping.table(), key)));
+    }
+
+    /** If the key takes the names of columns that are dropped, it need equal them only in the rows that are referenced. */
+    private boolean isCopiedByKey(LocalForeignKey foreignKey, boolean dropsColumn) throws SQLException {
+        List<String> columns = foreignKey.parentColumns();
         List<ColumnMapping> key = mapping.table().keyColumns().stream()
                 .map(mapping.columns()::get)
                 .toList();
@@ -103,10 +115,19 @@ final class LocalReferences {
                 " OR ",
                 index -> "CAST(" + SqlText.quoteName(columns.get(index)) + " AS TEXT) IS DISTINCT FROM CAST("
                         + key.get(index).expression() + " AS TEXT)");
+        String differentRows = "SELECT * FROM " + name.toSql() + " WHERE " + isDifferent;
+        boolean takesNames = dropsColumn
+                && IntStream.range(0, key.size())
+                        .allMatch(index ->
+                                local.findIndex(columns, key.get(index).column().name()) == index);
+        String conflicts = takesNames
+                ? "SELECT 1 FROM (" + differentRows + ") p JOIN "
+                        + foreignKey.child().toSql() + " c ON " + foreignKey.formatJoin("c")
+                : differentRows;
         return IntStream.range(0, key.size())
                         .allMatch(index ->
                                 hasKind(columns.get(index), key.get(index).column()))
-                && !dialect.getSession().hasRows("SELECT 1 FROM " + name.toSql() + " WHERE " + isDifferent);
+                && !dialect.getSession().hasRows(conflicts);
     }
 
     private boolean hasKind(String previousName, Column column) {

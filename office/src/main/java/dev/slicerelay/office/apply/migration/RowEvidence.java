@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.migration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.LabelRenames;
 import dev.slicerelay.model.Row;
@@ -13,6 +14,7 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +50,7 @@ final class RowEvidence {
         groups.addAll(List.of(previousKey, content));
         for (List<Integer> uniqueKey : previous.uniqueKeys()) {
             List<Integer> columns = findSuccessors(uniqueKey);
-            if (table.uniqueKeys().stream().anyMatch(key -> Set.copyOf(key).equals(Set.copyOf(columns)))) {
+            if (isUniqueKey(columns)) {
                 uniqueKeyGroups.add(groups.size());
                 groups.add(columns);
             }
@@ -69,6 +71,42 @@ final class RowEvidence {
 
     boolean keepsPreviousKey() {
         return !groups.get(PREVIOUS_KEY).isEmpty();
+    }
+
+    /** Returns whether the office had received every column of the new key. */
+    boolean hasKeyValues() {
+        return mapping.table().keyColumns().stream().allMatch(this::hasValues);
+    }
+
+    /**
+     * Returns the column of the previous key of which the key's {@code column} may be a copy: the one whose name it has taken, or
+     * else the only one that leaves the key, unless the source still uses that to identify rows.
+     */
+    Optional<Column> findOriginal(int column) {
+        List<Column> previousKey = previous.getColumns(previous.keyColumns());
+        List<Column> originals = new ArrayList<>(previousKey);
+        List<Integer> copies = new ArrayList<>();
+        for (int index : mapping.table().keyColumns()) {
+            if (!hasValues(index)
+                    || !originals.remove(mapping.columns().get(index).previous())) {
+                copies.add(index);
+            }
+        }
+        Column copy = mapping.table().columns().get(column);
+        boolean replacesKey = originals.size() == 1
+                && copies.size() == 1
+                && (!keepsPreviousKey() || (hasValues(column) && !isUniqueKey(groups.get(PREVIOUS_KEY))));
+        return wasKeyless() || mapping.table().hasSyntheticKey() || !copies.contains(column)
+                ? Optional.empty()
+                : originals.stream()
+                        .filter(original -> SchemaMapping.mayBeCopy(copy, original)
+                                && (replacesKey || original.name().equals(copy.name())))
+                        .findFirst();
+    }
+
+    private boolean isUniqueKey(List<Integer> columns) {
+        return mapping.table().uniqueKeys().stream()
+                .anyMatch(key -> Set.copyOf(key).equals(Set.copyOf(columns)));
     }
 
     /** Returns whether the rows had no identity other than their values. */

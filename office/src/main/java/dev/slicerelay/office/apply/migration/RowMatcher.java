@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>An equal previous key, or an equal new key that the office had received.
- *   <li>If the previous key is gone, an equal unique key.
- *   <li>A candidate from above that was ambiguous, or an equal assumed key, confirmed by a <em>vote</em>: a value that only these
- *       two rows have. No vote may name another partner.
- *   <li>If the previous key is gone, equal content with votes from two columns. In a table without a key, equal content suffices.
+ *   <li>A candidate from above that was ambiguous, confirmed by a <em>vote</em>: a value that only these two rows have. No vote
+ *       may name another partner.
+ *   <li>If the previous key is gone, an equal assumed key with a vote, an equal unique key, or equal content with votes from two
+ *       columns, as {@link ValuePairs} selects them. In a table without a key, equal content suffices.
  * </ol>
  */
 final class RowMatcher implements AutoCloseable {
@@ -30,16 +30,17 @@ final class RowMatcher implements AutoCloseable {
     private final SqlSession session;
     private final String hashColumns;
     private final String hashParameters;
+    private boolean hasContraryValues;
 
     /**
      * A stored row. All keys are encoded, and all but {@code previousKey} have the new key's columns, with NULL for unknown ones.
      *
      * @param storedKey as the office database has it
      * @param receivedKey as last delivered, which is newer if the row is parked or held
-     * @param assumedKey {@code receivedKey} completed with the values of the columns whose names the new key has taken
+     * @param assumedKey the key that it has if the new key is a copy of the previous one, or null if that is impossible
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record StoredRow(byte[] previousKey, byte[] storedKey, byte[] receivedKey, byte[] assumedKey) {}
+    record StoredRow(byte[] previousKey, byte[] storedKey, byte[] receivedKey, byte @Nullable [] assumedKey) {}
 
     /**
      * A stored row that has no partner.
@@ -60,7 +61,8 @@ final class RowMatcher implements AutoCloseable {
                 "file:",
                 "BEGIN",
                 "CREATE TABLE stored (id INTEGER PRIMARY KEY, previous_key, stored_key, received_key, assumed_key, "
-                        + hashColumns + ", new_key, is_proven DEFAULT false, purges_entries DEFAULT false)",
+                        + hashColumns
+                        + ", has_received_key, new_key, is_proven DEFAULT false, purges_entries DEFAULT false)",
                 "CREATE UNIQUE INDEX stored_new_key ON stored (new_key) WHERE new_key NOTNULL",
                 "CREATE TABLE target (new_key PRIMARY KEY, is_delete, " + hashColumns + ")",
                 "CREATE TABLE candidate (id, new_key, PRIMARY KEY (id, new_key)) WITHOUT ROWID",
@@ -72,18 +74,19 @@ final class RowMatcher implements AutoCloseable {
         if (hashes == null) {
             session.executeUpdate("REPLACE INTO target (new_key, is_delete) VALUES (?, true)", (Object) key);
         } else {
-            session.executeUpdate("REPLACE INTO target VALUES (?, false" + hashParameters + ")", join(hashes, key));
+            session.executeUpdate(
+                    "REPLACE INTO target VALUES (?, false" + hashParameters + ")", join(hashes, (Object) key));
         }
     }
 
-    void addStoredRow(StoredRow row, List<@Nullable Long> hashes) throws SQLException {
+    void addStoredRow(StoredRow row, boolean hasReceivedKey, List<@Nullable Long> hashes) throws SQLException {
         session.executeUpdate(
-                "INSERT INTO stored (previous_key, stored_key, received_key, assumed_key, " + hashColumns
-                        + ") VALUES (?, ?, ?, ?" + hashParameters + ")",
-                join(hashes, row.previousKey(), row.storedKey(), row.receivedKey(), row.assumedKey()));
+                "INSERT INTO stored (previous_key, stored_key, received_key, assumed_key, has_received_key, "
+                        + hashColumns + ") VALUES (?, ?, ?, ?, ?" + hashParameters + ")",
+                join(hashes, row.previousKey(), row.storedKey(), row.receivedKey(), row.assumedKey(), hasReceivedKey));
     }
 
-    private static @Nullable Object[] join(List<@Nullable Long> hashes, byte[]... keys) {
+    private static @Nullable Object[] join(List<@Nullable Long> hashes, @Nullable Object... keys) {
         List<@Nullable Object> parameters = new ArrayList<>(Arrays.asList(keys));
         parameters.addAll(hashes);
         return parameters.toArray();
@@ -102,13 +105,6 @@ final class RowMatcher implements AutoCloseable {
         addCandidates("s.received_key = t.new_key"
                 + " AND s.received_key IN (SELECT received_key FROM stored GROUP BY 1 HAVING count(*) = 1)");
         acceptPairs("SELECT id, new_key FROM candidate");
-        if (!evidence.keepsPreviousKey()) {
-            for (int group : evidence.listUniqueKeyGroups()) {
-                addCandidates(formatEqualHash(group));
-            }
-            acceptPairs("SELECT id, new_key FROM candidate");
-            addCandidates("s.assumed_key = t.new_key AND s.assumed_key <> s.received_key");
-        }
         if (countUnmatchedRows() > 0) {
             matchByContent();
         }
@@ -121,12 +117,15 @@ final class RowMatcher implements AutoCloseable {
         }
         session.executeSql("CREATE INDEX vote_id ON vote (id, new_key)");
         session.executeSql("CREATE INDEX vote_new_key ON vote (new_key)");
-        acceptPairs("SELECT DISTINCT id, new_key FROM candidate c JOIN vote USING (id, new_key)"
-                + " WHERE NOT EXISTS (SELECT 1 FROM vote WHERE id = c.id AND new_key <> c.new_key)"
-                + " AND NOT EXISTS (SELECT 1 FROM vote WHERE new_key = c.new_key AND id <> c.id)");
-        if (!evidence.keepsPreviousKey()) {
-            acceptPairs("SELECT id, new_key FROM vote GROUP BY 1, 2 HAVING max(is_content) AND sum(NOT is_content) >= "
-                    + (evidence.wasKeyless() ? 0 : 2));
+        if (evidence.keepsPreviousKey()) {
+            acceptPairs("SELECT DISTINCT id, new_key FROM candidate c JOIN vote USING (id, new_key)"
+                    + " WHERE NOT EXISTS (SELECT 1 FROM vote WHERE id = c.id AND new_key <> c.new_key)"
+                    + " AND NOT EXISTS (SELECT 1 FROM vote WHERE new_key = c.new_key AND id <> c.id)");
+        } else {
+            for (int group : evidence.listUniqueKeyGroups()) {
+                addCandidates(formatEqualHash(group));
+            }
+            hasContraryValues = new ValuePairs(session, evidence, this::acceptPairs).matchRows();
         }
         if (evidence.areDuplicatesInterchangeable()) {
             String numbered = CONTENT + ", row_number() OVER (PARTITION BY " + CONTENT + " ORDER BY rowid) AS number";
@@ -172,11 +171,16 @@ final class RowMatcher implements AutoCloseable {
         return session.queryLong("SELECT count(*) FROM stored WHERE new_key ISNULL");
     }
 
-    /** Returns whether a partner, or all the votes of a row, show that the new key is no copy of the assumed one. */
+    /** Returns whether a partner, a received key or the values of a row show that the new key is no copy of the assumed one. */
     boolean hasRenumberedRows() throws SQLException {
-        return session.hasRows("SELECT 1 FROM stored WHERE new_key <> assumed_key")
-                || session.hasRows("SELECT 1 FROM vote v JOIN stored s USING (id) WHERE s.new_key ISNULL"
-                        + " GROUP BY id HAVING NOT max(v.new_key = s.assumed_key)");
+        return hasContraryValues
+                || session.hasRows("SELECT 1 FROM stored"
+                        + " WHERE coalesce(new_key, iif(has_received_key, received_key, NULL)) <> assumed_key");
+    }
+
+    /** Returns whether a row has a partner with its assumed key. */
+    boolean hasCopiedKeys() throws SQLException {
+        return session.hasRows("SELECT 1 FROM stored WHERE new_key = assumed_key");
     }
 
     /** Visits the rows that have no new key yet. {@code consumer} may assign theirs. */

@@ -51,15 +51,12 @@ final class StoredRowScanner {
         }
         for (int index : table.keyColumns()) {
             Column column = table.columns().get(index);
-            Column namesake = previousKey.stream()
-                    .filter(other -> other.name().equals(column.name()) && SchemaMapping.mayBeCopy(column, other))
-                    .findFirst()
-                    .orElse(null);
-            if (namesake == null || evidence.hasValues(index)) {
+            Column original = evidence.findOriginal(index).orElse(null);
+            if (original == null) {
                 assumedKeyOutputs.add(index);
             } else {
                 assumedKeyOutputs.add(outputs.size());
-                outputs.add(createOutput(column, SqlText.quoteName(namesake.name())));
+                outputs.add(createOutput(column, SqlText.quoteName(original.name())));
             }
         }
     }
@@ -83,6 +80,7 @@ final class StoredRowScanner {
                 + mapping.local().name().toSql();
         RowReader stored = new RowReader(columns);
         RowReader received = new RowReader(columns);
+        boolean mayBeCopy = !assumedKeyOutputs.equals(table.keyColumns());
         Schema scanned = new Schema(schema.catalogId(), tables, schema.foreignKeys());
         dialect.getRowStatements().scanImages(scanned, tableIndex, sql, image -> {
             try {
@@ -94,7 +92,10 @@ final class StoredRowScanner {
                                 previousKey,
                                 encodeColumns(stored, table.keyColumns()),
                                 encodeColumns(received, table.keyColumns()),
-                                encodeColumns(received, assumedKeyOutputs)),
+                                mayBeCopy && assumedKeyOutputs.stream().noneMatch(received::isNull)
+                                        ? encodeColumns(received, assumedKeyOutputs)
+                                        : null),
+                        table.keyColumns().stream().noneMatch(received::isNull),
                         evidence.hashGroups(received, true));
             } catch (SQLException e) {
                 throw new OfficeDatabaseException(

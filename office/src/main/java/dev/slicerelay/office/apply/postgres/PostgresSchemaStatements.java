@@ -143,6 +143,16 @@ final class PostgresSchemaStatements extends SchemaStatements {
         });
     }
 
+    @Override
+    public void runDespiteViolatedChecks(TableName table, SqlSession.SqlAction update) throws SQLException {
+        runDeferredChecks();
+        // No CHECK can name this system column, so only the constraints that are NOT VALID are suspended.
+        new TableRewrite(dialect).runDespiteChecks(table, "ctid", () -> {
+            update.run();
+            runDeferredChecks();
+        });
+    }
+
     /** A queued check prevents DDL on its table. */
     private void runDeferredChecks() throws SQLException {
         session.executeSql("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");

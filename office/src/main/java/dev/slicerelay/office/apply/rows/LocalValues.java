@@ -5,6 +5,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -12,6 +13,7 @@ import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -103,18 +105,21 @@ public final class LocalValues {
         }
     }
 
-    /** Sets the local columns of the rows with {@code keys} to their defaults, which must be constant. */
+    /** Sets the local columns of the rows with {@code keys} to their defaults, except one that is referenced or refuses its default. */
     public void resetRows(BoundTable table, RowBatch keys) throws SQLException {
-        if (!table.getLocalColumns().isEmpty()) {
-            String assignments = SqlText.joinEach(
-                    table.getLocalColumns(),
-                    ", ",
-                    column -> SqlText.quoteName(column.name()) + " = " + column.constantDefault());
-            statements.executeForMatches(
-                    syntax.formatUpdatePrefix(table.getLocal()) + " AS p SET " + assignments + " FROM ",
-                    table.getRowLookup().matches(),
-                    "",
-                    keys);
+        LocalTable local = table.getLocal();
+        SchemaStatements schemaStatements = dialect.getSchemaStatements();
+        List<LocalForeignKey> foreignKeys = dialect.readCatalog().getForeignKeysTo(local.name());
+        for (LocalColumn column : table.getLocalColumns()) {
+            if (foreignKeys.stream().allMatch(key -> local.findIndex(key.parentColumns(), column.name()) < 0)) {
+                String prefix = syntax.formatUpdatePrefix(local) + " AS p SET " + SqlText.quoteName(column.name())
+                        + " = " + schemaStatements.readDefaultExpression(local.name(), column.name()) + " FROM ";
+                dialect.getTransactions()
+                        .runInSavepoint(() -> schemaStatements.runDespiteViolatedChecks(
+                                local.name(),
+                                () -> statements.executeForMatches(
+                                        prefix, table.getRowLookup().matches(), "", keys)));
+            }
         }
     }
 

@@ -357,6 +357,16 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public String readDefaultExpression(TableName table, String columnName) throws SQLException {
+        return session.queryList(
+                        "SELECT coalesce('(' || dflt_value || ')', 'NULL') FROM pragma_table_info(?) WHERE name = ?",
+                        result -> result.getString(1),
+                        table.name(),
+                        columnName)
+                .getFirst();
+    }
+
+    @Override
     public List<String> listViews(TableName table, String temporaryName) throws SQLException {
         return session.queryList(
                 "SELECT name FROM sqlite_schema WHERE type = 'view' AND instr(sql, ?)",

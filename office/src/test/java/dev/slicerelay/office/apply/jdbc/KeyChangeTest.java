@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.model.Warning;
 import java.sql.SQLException;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local values and children stay with their rows through a change of the key, or else stay saved. */
 class KeyChangeTest extends OfficeTestBase {
@@ -187,6 +190,157 @@ class KeyChangeTest extends OfficeTestBase {
 
         migrateItems("id integer; size integer; serial integer key", "1|7|10", "1|7|20", "2|7|30");
         assertShelves("serial", "10|s1", "20|s1", "30|s2");
+    }
+
+    @Test
+    void copiedKeyAndOneColumnOutweighSwappedUniqueValues() throws SQLException {
+        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c");
+        addNote("id", "integer", "1");
+
+        migrateItems("id#4 bigint; rank#2 integer unique; name#3 text", "1|2|a", "2|1|b", "3|3|c");
+
+        assertShelves("id, rank", "1|2|s1", "2|1|s2", "3|3|s3");
+        assertNewRowIsRetainedByNote("50|4|d");
+    }
+
+    @Test
+    void copiedKeyOutweighsValuesThatShiftThroughAllRows() throws SQLException {
+        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c");
+        addNote("id", "integer", "1");
+
+        migrateItems("id#4 bigint; rank#2 integer unique; name#3 text", "1|2|a", "2|3|b", "3|4|c", "4|1|d");
+
+        assertShelves("id, rank", "1|2|s1", "2|3|s2", "3|4|s3", "4|1|null");
+        assertNewRowIsRetainedByNote("50|5|e");
+    }
+
+    @Test
+    void valuesStaySavedIfAUniqueKeyAndAnotherColumnNameDifferentRows() throws SQLException {
+        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c");
+
+        migrateItems("id#4 text; rank#2 integer unique; name#3 text", "x|2|a", "y|1|b", "z|3|changed");
+
+        assertShelves("id", "x|null", "y|null", "z|s3");
+        assertThat(listSavedValues()).containsExactlyInAnyOrder("\"id~\"|[\"1\"]|s1", "\"id~\"|[\"2\"]|s2");
+    }
+
+    @Test
+    void valuesStaySavedIfEitherTheKeysOrTheUniqueValuesWereSwapped() throws SQLException {
+        loadItems("id integer; rank integer unique", "1|1", "2|2", "3|3");
+
+        migrateItems("id#3 bigint; rank#2 integer unique", "1|2", "2|1", "3|3");
+
+        assertShelves("id", "1|null", "2|null", "3|s3");
+        assertThat(listSavedValues()).hasSize(2);
+    }
+
+    @Test
+    void uniqueKeyIdentifiesRenumberedRowsWhoseOtherValuesShift() throws SQLException {
+        loadItems("id integer; code text unique; price integer", "1|a|10", "2|b|20", "3|c|30");
+
+        migrateItems("id#4 bigint; code#2 text unique; price#3 integer", "11|a|20", "12|b|30", "13|c|40");
+
+        assertShelves("code", "a|s1", "b|s2", "c|s3");
+    }
+
+    @Test
+    void reusedUniqueValueGetsNoLocalValueUnderACopiedKey() throws SQLException {
+        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c", "4|4|d", "5|5|e");
+        addNote("id", "integer", "1");
+
+        migrateItems("id#4 bigint; rank#2 integer unique; name#3 text", "1|1|a", "2|2|b", "30|3|x");
+        office.deliverChanges("+item|40|4|y", "+item|5|5|e");
+
+        assertShelves("id", "1|s1", "2|s2", "30|null", "40|null", "5|s5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "new_id"})
+    void retainedRowThatLacksACopiedKeyKeepsItsKeyValue(String keyName) throws SQLException {
+        loadItems("id integer; name text", "1|a", "2|b", "3|c", "4|d");
+        addNote("id", "integer", "1), (4");
+        migrateItems("id integer; name text; new_id bigint", "2|b|2");
+        office.executeSql("DELETE FROM note WHERE item_key = 4");
+
+        migrateItems(keyName + "#3 bigint; name#2 text", "2|b");
+
+        assertShelves(keyName, "1|s1", "2|s2");
+        office.deliverChanges("+item|1|a", "+item|3|c", "+item|4|d");
+        assertShelves(keyName, "1|s1", "2|s2", "3|s3", "4|s4");
+        assertThat(listSavedValues()).isEmpty();
+        assertNewRowIsRetainedByNote("50|e");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "new_id"})
+    void indistinguishableRowsKeepTheirChildrenDespiteAVaryingDefault(String keyName) throws SQLException {
+        office.executeSql("CREATE TABLE item (id integer PRIMARY KEY, name text, origin text DEFAULT (lower('NEW')))");
+        loadItems("id integer; name text", "1|same", "2|same", "3|c");
+        office.executeSql("UPDATE item SET origin = 'old'");
+        addNote("id", "integer", "1");
+
+        migrateItems(keyName + "#3 bigint; name#2 text", "1|same", "2|same", "3|c");
+
+        assertShelves(keyName + ", origin", "1|new|null", "2|new|null", "3|old|s3");
+        assertThat(listSavedValues()).hasSize(4).allMatch(entry -> entry.startsWith("\"id~\""));
+        assertNewRowIsRetainedByNote("50|d");
+    }
+
+    @Test
+    void valueThatMovesToAnotherRowDoesNotShowARenumbering() throws SQLException {
+        loadItems("id integer; name text; price integer", "1|same|1", "2|same|1", "3|c|30", "4|d|40", "5|e|50");
+        addNote("id", "integer", "1");
+
+        migrateItems(
+                "id#4 bigint; name#2 text; price#3 integer", "1|same|30", "2|same|1", "3|other|31", "4|d|40", "5|e|50");
+
+        assertThat(office.queryRows("SELECT id FROM item")).containsExactlyInAnyOrder("1", "2", "3", "4", "5");
+        assertNewRowIsRetainedByNote("50|f|60");
+    }
+
+    @Test
+    void foreignKeyFollowsTheKeysNameIfNoReferencedRowIsRenumbered() throws SQLException {
+        loadItems("id integer; code text unique", "1|a", "2|b");
+        addNote("id", "integer", "1");
+
+        migrateItems("id#3 bigint; code#2 text unique", "1|a", "7|b");
+
+        assertShelves("id", "1|s1", "7|s2");
+        assertNewRowIsRetainedByNote("50|c");
+    }
+
+    @Test
+    void foreignKeyStaysWithAColumnThatStaysUnique() throws SQLException {
+        loadItems("id integer", "1", "2");
+        office.executeSql("CREATE TABLE note (item_key integer REFERENCES item)", "INSERT INTO note VALUES (1)");
+
+        migrateItems("id integer unique; serial integer key", "1|1", "2|2");
+        office.deliverChanges("+item|50|3");
+        office.executeSql("INSERT INTO note VALUES (50)");
+        office.deliverChanges("-item|3");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|3");
+    }
+
+    @Test
+    void violatedCheckClearsNoLocalValue() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES, "SQLite has no NOT VALID constraints");
+        loadItems("id integer; name text", "1|a", "2|b", "3|same", "4|same");
+        office.executeSql("ALTER TABLE item ADD CONSTRAINT known CHECK (name = 'a') NOT VALID");
+
+        migrateItems("id#3 bigint; name#2 text", "1|a", "2|b", "3|same", "4|same");
+        office.deliverChanges("+item|5|e");
+
+        assertShelves("id", "1|s1", "2|s2", "3|null", "4|null");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|5");
+    }
+
+    /** Requires that the foreign key of {@link #addNote} references the key, which is 50 in {@code row}. */
+    private void assertNewRowIsRetainedByNote(String row) throws SQLException {
+        office.deliverChanges("+item|" + row);
+        office.executeSql("INSERT INTO note VALUES (50)");
+        office.deliverChanges("-item|50");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|50");
     }
 
     private void loadItems(String columns, String... rows) throws SQLException {

@@ -7,7 +7,6 @@ import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The known issues of local columns, constraints and names at a PostgreSQL office. */
 class OpenLocalObjectIssuesTest {
     private static final String ITEM = "item: id#1 integer key; rank#2 integer unique; name#3 text";
-    private static final String COPIED_ITEM = "item: id#4 bigint key; rank#2 integer unique; name#3 text";
 
     private TestOffice office;
 
@@ -34,54 +32,6 @@ class OpenLocalObjectIssuesTest {
     @AfterEach
     void closeOffice() throws SQLException {
         office.close();
-    }
-
-    @Test
-    void keyCopyWithRetainedRowKeepsLocalForeignKey() {
-        office.deliverChanges("-item|1");
-        migrateTable(ITEM + "; new_id#4 bigint", "item|2|2|b|2", "item|3|3|c|3");
-        migrateTable(COPIED_ITEM, "item|2|2|b", "item|3|3|c");
-        Throwable error = findNoteRefusal(3);
-
-        KnownIssue.expectFailure(
-                "A copied key can detach local foreign keys",
-                () -> assertThat(error).isNull());
-    }
-
-    @Test
-    void newKeyLeavesForeignKeyOnColumnThatStaysUnique() {
-        migrateTable(
-                "item: id#1 integer unique; rank#2 integer unique; name#3 text; serial#4 integer key",
-                "item|1|1|a|1",
-                "item|2|2|b|2",
-                "item|3|3|c|3");
-        office.deliverChanges("+item|50|4|d|4");
-        Throwable error = findNoteRefusal(50);
-
-        KnownIssue.expectFailure(
-                "A new key can take over local foreign keys",
-                () -> assertThat(error).isNull());
-    }
-
-    @Test
-    void localValuesFollowCopiedKeyRatherThanSwappedUniqueValue() throws SQLException {
-        migrateTable(COPIED_ITEM, "item|1|2|a", "item|2|1|b", "item|3|3|c");
-        List<String> shelves = office.queryRows("SELECT shelf FROM item ORDER BY id");
-
-        KnownIssue.expectFailure(
-                "Local values follow a swapped unique value during a change of key",
-                () -> assertThat(shelves).containsExactly("s1", "s2", "s3"));
-    }
-
-    @Test
-    void violatedCheckClearsNoOtherLocalValue() throws SQLException {
-        office.executeSql("ALTER TABLE item ADD CHECK (name <> 'c') NOT VALID");
-        migrateTable(COPIED_ITEM, "item|1|1|a", "item|2|2|b", "item|3|3|c");
-        List<String> shelves = office.queryRows("SELECT shelf FROM item WHERE id < 3 ORDER BY id");
-
-        KnownIssue.expectFailure(
-                "A NOT VALID check makes a change of key clear local values",
-                () -> assertThat(shelves).containsExactly("s1", "s2"));
     }
 
     @Test
@@ -112,14 +62,6 @@ class OpenLocalObjectIssuesTest {
         KnownIssue.expectFailure(
                 "A local type, view or index with the name of a new table",
                 () -> assertThat(error).isNull());
-    }
-
-    private @Nullable Throwable findNoteRefusal(int itemId) {
-        Throwable error = catchThrowable(() -> office.executeSql("INSERT INTO note VALUES (" + itemId + ")"));
-        if (error != null) {
-            assertThat(error).hasMessageContaining("violates foreign key");
-        }
-        return error;
     }
 
     private void migrateTable(String table, String... rows) {
