@@ -14,6 +14,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.migration.KeyLabels;
 import dev.slicerelay.office.apply.migration.SchemaMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
@@ -50,6 +51,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     private final AtomicBoolean closed = new AtomicBoolean();
     private @Nullable LocalCatalog catalog;
     private @Nullable SchemaMapping schemaMapping;
+    private @Nullable KeyLabels keyLabels;
     private @Nullable List<DiscardedRows> discardedRows;
     private final BinaryOperator<String> renamedValues;
     private long storedRowCount;
@@ -132,6 +134,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     private SchemaMapping getSchemaMapping() throws SQLException {
         if (schemaMapping == null) {
             catalog = reader.readCatalog();
+            keyLabels = new KeyLabels(reader, catalog, stored == null ? schema : stored, schema);
             schemaMapping = new SchemaMapping(reader, catalog, stored, schema);
         }
         return schemaMapping;
@@ -184,7 +187,10 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
             return column;
         }
         String localType = mapping.local().getColumn(previous.name()).type();
-        return new ColumnMapping(column.column(), previous, renamedValues.apply(previous.name(), localType), false);
+        String expression = requireNonNull(keyLabels)
+                .findExpression(mapping.local(), previous.name())
+                .orElseGet(() -> renamedValues.apply(previous.name(), localType));
+        return new ColumnMapping(column.column(), previous, expression, false);
     }
 
     private boolean isOrphanFree(TableName table) throws SQLException {

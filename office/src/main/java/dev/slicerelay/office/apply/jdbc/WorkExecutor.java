@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.KeyMigration;
 import dev.slicerelay.office.apply.migration.Migration;
+import dev.slicerelay.office.apply.migration.PlaceholderUpdates;
 import dev.slicerelay.office.apply.migration.ReferenceChanges;
 import dev.slicerelay.office.apply.migration.TableRemovals;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
@@ -17,6 +18,8 @@ import dev.slicerelay.office.apply.rows.OrphanEvictor;
 import dev.slicerelay.office.apply.rows.OrphanTable;
 import dev.slicerelay.office.apply.rows.OutdatedLabels;
 import dev.slicerelay.office.apply.rows.PendingChanges;
+import dev.slicerelay.office.apply.rows.PlaceholderRows;
+import dev.slicerelay.office.apply.rows.PlaceholderTable;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -45,6 +48,9 @@ final class WorkExecutor {
 
     /** The stored schema bound to the catalog at {@link #catalogVersion}, or null. */
     private @Nullable BoundSchema boundSchema;
+
+    /** Valid as long as {@link #boundSchema}. */
+    private PlaceholderRows placeholders = PlaceholderRows.NONE;
 
     private long catalogVersion;
     private boolean mayHaveUnconvertedValues;
@@ -84,16 +90,20 @@ final class WorkExecutor {
         BoundSchema bound = boundSchema;
         if (bound == null
                 || !work.schema().equals(storedSchema)
-                || (!assumesSameCatalog(attempt) && dialect.readCatalogVersion() != catalogVersion)) {
+                || (!assumesSameCatalog(attempt) && dialect.readCatalogVersion() != catalogVersion)
+                || !placeholders.findReturningRows(work.chunks()).isEmpty()) {
             return Optional.of(executeWithMigration(work, attempt, storedSchema));
         }
         LocalState previous = work.previous();
-        ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), attempt, () -> {});
+        ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), placeholders, attempt, () -> {});
         work.action().accept(applier);
         finishChanges(applier);
         boolean changedExceptions = saveExceptions(previous.pending(), bound, applier.getWriter());
         if (changedExceptions) {
             pruneUnconvertedValues(bound);
+            if (!placeholders.listGroups().isEmpty() && new PlaceholderTable(dialect).pruneEntries(bound.getSchema())) {
+                invalidateBinding();
+            }
         }
         LocalState next = pruneOrphans(previous, previous.orphanTables(), bound, applier.getWriter());
         if (!changedExceptions && next.equals(previous) && !work.isDelivery()) {
@@ -181,16 +191,13 @@ final class WorkExecutor {
             @Nullable Schema storedSchema)
             throws SQLException {
         boolean sameSchema = work.schema().equals(storedSchema);
-        BoundSchema bound = migration.prepareTables();
-        if (!sameSchema) {
-            dialect.getUserTypes().renameLabels(bound);
-        }
-        if (migration.hasChangedCatalog()) {
-            catalogVersion = dialect.readCatalogVersion();
-        }
-        ChangeApplier applier =
-                new ChangeApplier(dialect, bound, state.pending(), attempt, migration::createPostponedIndexes);
+        PlaceholderUpdates keyUpdates =
+                new PlaceholderUpdates(dialect, state.schema(), attempt.strategy() instanceof ApplyStrategy.Isolating);
+        BoundSchema bound = prepareTables(migration, keyUpdates, work, sameSchema);
+        ChangeApplier applier = new ChangeApplier(
+                dialect, bound, state.pending(), placeholders, attempt, migration::createPostponedIndexes);
         ChangeWriter writer = applier.getWriter();
+        keyUpdates.scanDeletes(applier::applyCheckedChunk);
         if (!sameSchema) {
             migration.scanChanges(bound, state.pending(), applier::applyCheckedChunk);
         }
@@ -217,11 +224,9 @@ final class WorkExecutor {
                     .renameLabels(work.previous().schema(), bound);
         }
         keys.purgeSavedValues(bound);
+        keys.recordPlaceholders(bound.getSchema(), state.pending());
         migration.finishTables();
-        migration.getUnconvertedValues().saveEntries(dialect, bound, state.pending(), writer);
-        mayHaveUnconvertedValues = UnconvertedValues.hasEntries(dialect);
-        saveExceptions(state.pending(), bound, writer);
-        pruneUnconvertedValues(bound);
+        saveMigratedExceptions(migration, state.pending(), bound, writer);
         LocalState next = pruneOrphans(state, new OrphanTable(dialect).readTables(), bound, writer);
         boolean hasRetiredTables = !work.previous().schema().equals(storedSchema)
                 || !state.schema().equals(work.schema());
@@ -234,6 +239,35 @@ final class WorkExecutor {
             recordMigration(migration, storedSchema == null);
             boundSchema = migration.isBindingCurrent() && (sameSchema || !hasRetiredTables) ? bound : null;
         });
+    }
+
+    /** Runs the steps of a migration that precede its row changes. */
+    private BoundSchema prepareTables(
+            Migration migration, PlaceholderUpdates keyUpdates, TransactionWork work, boolean sameSchema)
+            throws SQLException {
+        if (!sameSchema) {
+            keyUpdates.copyDroppedKeys(work.previous().schema());
+        }
+        BoundSchema bound = migration.prepareTables();
+        if (!sameSchema) {
+            dialect.getUserTypes().renameLabels(bound);
+        }
+        keyUpdates.updateReturningRows(work.chunks());
+        if (migration.hasChangedCatalog() || keyUpdates.hasChangedCatalog()) {
+            catalogVersion = dialect.readCatalogVersion();
+        }
+        placeholders = PlaceholderRows.readRows(dialect, bound.getSchema());
+        return bound;
+    }
+
+    private void saveMigratedExceptions(
+            Migration migration, PendingChanges pending, BoundSchema bound, ChangeWriter writer) throws SQLException {
+        migration.getUnconvertedValues().saveEntries(dialect, bound, pending, writer);
+        mayHaveUnconvertedValues = UnconvertedValues.hasEntries(dialect);
+        saveExceptions(pending, bound, writer);
+        pruneUnconvertedValues(bound);
+        new PlaceholderTable(dialect).pruneEntries(bound.getSchema());
+        placeholders = PlaceholderRows.readRows(dialect, bound.getSchema());
     }
 
     /** Drops the tables that were retired only because a row might have stayed in them. */

@@ -6,6 +6,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
+import dev.slicerelay.office.apply.rows.PlaceholderRows;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sqlite.PageAccess;
@@ -88,6 +89,12 @@ public final class PageMerger {
 
     private PreparedMerge prepareMerge(MergeRequest request, long catalogVersion, SortSpace space)
             throws IOException, SQLException {
+        if (!request.pending().listTables().isEmpty()
+                && !PlaceholderRows.readRows(dialect, request.schema())
+                        .findReturningRows(request.chunks())
+                        .isEmpty()) {
+            throw new MergeDeclinedException("a row returns that is stored under a placeholder key");
+        }
         SchemaCreation creation =
                 request.createSchema() == null ? null : planCreation(request.schema(), request.createSchema());
         LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);

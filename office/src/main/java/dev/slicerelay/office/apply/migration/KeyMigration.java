@@ -17,6 +17,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.LocalValues;
 import dev.slicerelay.office.apply.rows.PendingChanges;
+import dev.slicerelay.office.apply.rows.PlaceholderTable;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -25,9 +26,11 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.RowStub;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,6 +121,7 @@ public final class KeyMigration implements AutoCloseable {
                     dialect.getTransactions().runInSavepoint(() -> tables.set(storedIndex, replacement.replaceKeys()));
             if (error == null) {
                 hasReloadedTable |= mapping.reloaded();
+                movePlaceholders(stored.getTable(storedIndex), mapping.table(), matcher);
             } else {
                 LOG.warn(
                         "Cannot write the new key into the stored rows of table {}: {}",
@@ -127,6 +131,38 @@ public final class KeyMigration implements AutoCloseable {
             }
         }
         return new Schema(stored.catalogId(), tables, stored.foreignKeys());
+    }
+
+    /** Keeps the identity of each row that had a placeholder already, because its previous key is none. */
+    private void movePlaceholders(Table previous, Table table, RowMatcher matcher) throws SQLException {
+        PlaceholderTable storage = new PlaceholderTable(dialect);
+        Map<ByteBuffer, List<Integer>> identities = new HashMap<>();
+        storage.removeEntries(previous)
+                .forEach(entry -> identities.put(ByteBuffer.wrap(entry.key()), entry.columnIds()));
+        // Another table has other column ids.
+        if (identities.isEmpty() || previous.id() != table.id()) {
+            return;
+        }
+        matcher.scanRemovedRows(false, rows -> {
+            for (RowMatcher.Assignment row : rows) {
+                List<Integer> columnIds = identities.get(ByteBuffer.wrap(row.previousKey()));
+                if (columnIds != null) {
+                    storage.addEntry(table, new PlaceholderTable.Entry(row.newKey(), columnIds));
+                }
+            }
+        });
+    }
+
+    /** Records the rows that stay under a placeholder or an assumed key. {@code exceptions} are those after the delivery. */
+    public void recordPlaceholders(Schema schema, PendingChanges exceptions) throws SQLException {
+        for (Map.Entry<Integer, RowMatcher> table : matchers.entrySet()) {
+            PlaceholderTable storage = new PlaceholderTable(dialect);
+            table.getValue().scanIdentities(entry -> {
+                if (exceptions.hasChange(table.getKey(), entry.key())) {
+                    storage.addEntry(schema.getTable(table.getKey()), entry);
+                }
+            });
+        }
     }
 
     /** A synthetic key depends on the other columns. */

@@ -105,12 +105,14 @@ final class KeyReplacement {
                         .distinct()
                         .toList();
                 addRow(uniqueKey.isEmpty() ? rowsByEntryKey : leavingRows, entryKey, row);
+                recordIdentity(row, mapping.table().getColumns(mapping.table().keyColumns()), uniqueKey);
             } else if (assumed != null && lacksPreviousKey && matcher.tryAssignKey(row, assumed, true, true)) {
                 // Without the previous key, nothing else could keep the children of such a row with it.
                 overwrittenRows.add(row.keys().previousKey());
                 addRow(rowsByEntryKey, previous.keyColumns(), row);
             } else {
                 assignPlaceholder(row);
+                recordIdentity(row, List.of(), uniqueKey);
                 addRow(rowsByEntryKey, uniqueKey.isEmpty() ? previous.keyColumns() : uniqueKey, row);
             }
         }
@@ -119,6 +121,22 @@ final class KeyReplacement {
         if (!overwrittenRows.isEmpty()) {
             new LocalValues(dialect).resetRows(bound, bound.createKeyBatch(overwrittenRows, key -> key));
         }
+    }
+
+    /** Without the previous key, a row's identity is {@code assumedKey} together with {@code uniqueKey}, if it has one. */
+    private void recordIdentity(UnmatchedRow row, List<Column> assumedKey, List<Integer> uniqueKey)
+            throws SQLException {
+        if (!row.isAmbiguous() && (evidence.keepsPreviousKey() || !uniqueKey.isEmpty())) {
+            Stream<Column> columns = evidence.keepsPreviousKey()
+                    ? findSuccessors(previous.keyColumns())
+                    : Stream.concat(assumedKey.stream(), findSuccessors(uniqueKey));
+            matcher.setIdentity(row, columns.map(Column::id).distinct().toList());
+        }
+    }
+
+    private Stream<Column> findSuccessors(List<Integer> previousColumns) {
+        return previous.getColumns(previousColumns).stream()
+                .map(column -> mapping.findSuccessor(column).orElseThrow().column());
     }
 
     private static void addRow(
@@ -216,7 +234,7 @@ final class KeyReplacement {
                 }));
     }
 
-    private static byte[] concatenateKeys(Assignment row, List<Column> previousKey, List<Column> newKey) {
+    static byte[] concatenateKeys(Assignment row, List<Column> previousKey, List<Column> newKey) {
         RowWriter image = new RowWriter(previousKey.size() + newKey.size());
         for (Row key :
                 List.of(new RowReader(previousKey).wrap(row.previousKey()), new RowReader(newKey).wrap(row.newKey()))) {

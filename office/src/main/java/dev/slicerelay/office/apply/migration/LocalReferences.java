@@ -115,7 +115,13 @@ final class LocalReferences {
                 " OR ",
                 index -> "CAST(" + SqlText.quoteName(columns.get(index)) + " AS TEXT) IS DISTINCT FROM CAST("
                         + key.get(index).expression() + " AS TEXT)");
-        String differentRows = "SELECT * FROM " + name.toSql() + " WHERE " + isDifferent;
+        String selectRows = "SELECT * FROM " + name.toSql() + " WHERE ";
+        String differentRows = selectRows + "(" + isDifferent + ")";
+        // The source stops filling a column before it drops it.
+        if (dropsColumn && dialect.getSession().hasRows(selectRows + "NOT (" + isDifferent + ")")) {
+            differentRows +=
+                    SqlText.joinEach(columns, "", column -> " AND " + SqlText.quoteName(column) + " IS NOT NULL");
+        }
         boolean takesNames = dropsColumn
                 && IntStream.range(0, key.size())
                         .allMatch(index ->

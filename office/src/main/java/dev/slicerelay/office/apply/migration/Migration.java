@@ -118,7 +118,9 @@ public final class Migration {
         LocalCatalog catalog = changedCatalog ? dialect.readCatalog() : removals.getCatalog();
         requireDistinctNames(catalog);
         if (stored != null && !stored.equals(schema)) {
+            KeyLabels labels = new KeyLabels(dialect, catalog, stored, schema);
             Schema extended = keys.replaceKeys(catalog, stored, schema);
+            labels.renameLabels();
             catalog = extended.equals(stored) ? catalog : dialect.readCatalog();
             stored = extended;
         }

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import dev.slicerelay.office.apply.rows.PlaceholderTable;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -30,6 +31,7 @@ final class RowMatcher implements AutoCloseable {
     private final SqlSession session;
     private final String hashColumns;
     private final String hashParameters;
+    private final List<List<Integer>> identities = new ArrayList<>();
     private boolean hasContraryValues;
 
     /**
@@ -46,8 +48,9 @@ final class RowMatcher implements AutoCloseable {
      * A stored row that has no partner.
      *
      * @param uniqueKeyGroup a unique key for which it has values that no delivered row has, or -1
+     * @param isAmbiguous whether a delivered row has its previous key or a unique value
      */
-    record UnmatchedRow(long id, StoredRow keys, int uniqueKeyGroup) {}
+    record UnmatchedRow(long id, StoredRow keys, int uniqueKeyGroup, boolean isAmbiguous) {}
 
     /** The key of a stored row before and after the change. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -62,7 +65,7 @@ final class RowMatcher implements AutoCloseable {
                 "BEGIN",
                 "CREATE TABLE stored (id INTEGER PRIMARY KEY, previous_key, stored_key, received_key, assumed_key, "
                         + hashColumns
-                        + ", has_received_key, new_key, is_proven DEFAULT false, purges_entries DEFAULT false)",
+                        + ", has_received_key, identity_index, new_key, is_proven DEFAULT false, purges_entries DEFAULT false)",
                 "CREATE UNIQUE INDEX stored_new_key ON stored (new_key) WHERE new_key NOTNULL",
                 "CREATE TABLE target (new_key PRIMARY KEY, is_delete, " + hashColumns + ")",
                 "CREATE TABLE candidate (id, new_key, PRIMARY KEY (id, new_key)) WITHOUT ROWID",
@@ -190,7 +193,8 @@ final class RowMatcher implements AutoCloseable {
                         evidence.listUniqueKeyGroups(), "", group -> " WHEN hash" + group + " NOTNULL THEN " + group)
                 + " ELSE -1 END";
         String sql = "SELECT id, previous_key, stored_key, received_key, assumed_key, " + uniqueKeyGroup
-                + " FROM stored WHERE id > ? AND new_key ISNULL ORDER BY id LIMIT " + MAX_BATCH_ROWS;
+                + ", id IN (SELECT id FROM candidate) FROM stored WHERE id > ? AND new_key ISNULL ORDER BY id LIMIT "
+                + MAX_BATCH_ROWS;
         for (long lastId = 0; ; ) {
             List<UnmatchedRow> rows = session.queryList(
                     sql,
@@ -198,7 +202,8 @@ final class RowMatcher implements AutoCloseable {
                             result.getLong(1),
                             new StoredRow(
                                     result.getBytes(2), result.getBytes(3), result.getBytes(4), result.getBytes(5)),
-                            result.getInt(6)),
+                            result.getInt(6),
+                            result.getBoolean(7)),
                     lastId);
             if (rows.isEmpty()) {
                 return;
@@ -224,6 +229,23 @@ final class RowMatcher implements AutoCloseable {
                         row.id(),
                         mayBeDelivered)
                 > 0;
+    }
+
+    /** Records the ids of the columns by which a delivery may later identify an unmatched row. */
+    void setIdentity(UnmatchedRow row, List<Integer> columnIds) throws SQLException {
+        if (!identities.contains(columnIds)) {
+            identities.add(columnIds);
+        }
+        session.executeUpdate(
+                "UPDATE stored SET identity_index = ? WHERE id = ?", identities.indexOf(columnIds), row.id());
+    }
+
+    /** Visits the new keys of the rows that {@link #setIdentity} was called for. */
+    void scanIdentities(SqlConsumer<PlaceholderTable.Entry> consumer) throws SQLException {
+        session.scanRows(
+                "SELECT new_key, identity_index FROM stored WHERE identity_index NOTNULL",
+                result -> consumer.accept(
+                        new PlaceholderTable.Entry(result.getBytes(1), identities.get(result.getInt(2)))));
     }
 
     boolean hasChangedKeys() throws SQLException {

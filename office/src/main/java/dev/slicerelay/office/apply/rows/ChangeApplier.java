@@ -67,6 +67,7 @@ public final class ChangeApplier {
             Dialect dialect,
             BoundSchema schema,
             PendingChanges pending,
+            PlaceholderRows placeholders,
             SqlAttempt attempt,
             SqlSession.SqlAction indexNewTables)
             throws SQLException {
@@ -78,6 +79,7 @@ public final class ChangeApplier {
         writer = new ChangeWriter(
                 dialect,
                 pending,
+                placeholders,
                 hasImmediateConstraints(attempt)
                         ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});

@@ -46,6 +46,7 @@ public final class ChangeWriter {
     private final Dialect dialect;
     private final RowStatements statements;
     private final LocalValues localValues;
+    private final PlaceholderRows placeholders;
     private final CaseFoldedSearch caseFoldedSearch;
     private final UnrestoredRows unrestoredRows;
     private final SqlAction checkAfterWrite;
@@ -62,7 +63,8 @@ public final class ChangeWriter {
 
     private record RefusedValue(String columnName, LocalValues.Entry entry, String reason) {}
 
-    ChangeWriter(Dialect dialect, PendingChanges pending, SqlAction checkAfterWrite) {
+    ChangeWriter(Dialect dialect, PendingChanges pending, PlaceholderRows placeholders, SqlAction checkAfterWrite) {
+        this.placeholders = placeholders;
         caseFoldedSearch = new CaseFoldedSearch(dialect, pending);
         unrestoredRows = new UnrestoredRows(pending);
         this.dialect = dialect;
@@ -313,7 +315,7 @@ public final class ChangeWriter {
             caseFoldedSearch.invalidateTable(table);
             for (Write write : groupWrites(table, group)) {
                 if (write.operation() == Operation.DELETE) {
-                    localValues.saveRows(table, write.createBatch(table));
+                    placeholders.saveRows(localValues, table, write.createBatch(table));
                 }
                 writes.add(new TableWrite(table, write.operation(), write.columns(), write.createBatch(table)));
             }
@@ -341,7 +343,7 @@ public final class ChangeWriter {
     }
 
     private int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        localValues.saveRows(table, keys);
+        placeholders.saveRows(localValues, table, keys);
         return statements.deleteRows(table, keys);
     }
 

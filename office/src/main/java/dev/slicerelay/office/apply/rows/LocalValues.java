@@ -133,6 +133,28 @@ public final class LocalValues {
         }
     }
 
+    /** Deletes the entries that were saved under the values that the stored rows with {@code keys} have in {@code entryKey}. */
+    public void deleteEntries(BoundTable table, List<Integer> entryKey, RowBatch keys) throws SQLException {
+        for (LocalColumn column : table.getLocalColumns()) {
+            SavedColumn saved = new SavedColumn(table.getTable().getColumns(entryKey), column);
+            List<Entry> entries = new ArrayList<>();
+            statements.findMatches(
+                    new Lookup(
+                            formatEntryQuery("v.row_key", table, saved),
+                            table.getSqlName() + " AS p",
+                            table.getRowLookup().matches(),
+                            false),
+                    keys,
+                    collectEntries(entries));
+            deleteEntries(table, saved, entries);
+        }
+    }
+
+    /** Returns the names of the columns of each key under which {@code table} has entries. */
+    public List<List<String>> listEntryKeys(Table table) throws SQLException {
+        return listGroups(table).stream().map(Group::parseKeyNames).toList();
+    }
+
     /** Returns a warning for each table with entries that no row can match, because it has lost their key columns. */
     public List<Warning> listWarnings(Schema schema) throws SQLException {
         List<Warning> warnings = new ArrayList<>();
@@ -223,13 +245,17 @@ public final class LocalValues {
     private List<Entry> readEntries(BoundTable table, SavedColumn saved, List<Lookup.Match> key, RowBatch rows)
             throws SQLException {
         List<Entry> entries = new ArrayList<>();
-        statements.evaluateExpression(formatEntryQuery("v.row_key", table, saved), key, rows, (index, result) -> {
+        statements.evaluateExpression(formatEntryQuery("v.row_key", table, saved), key, rows, collectEntries(entries));
+        return entries;
+    }
+
+    private static RowStatements.MatchConsumer collectEntries(List<Entry> entries) {
+        return (index, result) -> {
             String rowKey = result.getString(1);
             if (rowKey != null) {
                 entries.add(new Entry(index, rowKey));
             }
-        });
-        return entries;
+        };
     }
 
     /** Inserts {@code rows}, each of which has an entry for each of {@code columns}, with the values of those entries. */

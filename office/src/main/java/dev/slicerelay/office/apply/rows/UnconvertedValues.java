@@ -11,8 +11,6 @@ import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,27 +119,12 @@ public final class UnconvertedValues {
     }
 
     public static boolean hasEntries(Dialect dialect) throws SQLException {
-        Connection connection = dialect.getSession().getConnection();
-        try (ResultSet tables =
-                connection.getMetaData().getTables(null, connection.getSchema(), "_slicerelay_unconverted", null)) {
-            if (!tables.next()) {
-                return false;
-            }
-        }
-        return dialect.getSession().hasRows("SELECT 1 FROM _slicerelay_unconverted");
+        return ExceptionDetails.hasEntries(dialect, "_slicerelay_unconverted");
     }
 
     /** Deletes the entries whose rows have no exception any more. Requires {@link #hasEntries}. */
     public static void pruneEntries(Dialect dialect, Schema schema) throws SQLException {
-        String tableIds = SqlText.joinRange(
-                schema.tables().size(),
-                "",
-                index -> " WHEN " + index + " THEN " + schema.getTable(index).id());
-        dialect.getSession()
-                .executeSql(
-                        "DELETE FROM _slicerelay_unconverted AS u WHERE NOT EXISTS (SELECT 1 FROM _slicerelay_exception e"
-                                + " WHERE e.row_key = u.row_key AND u.table_id = CASE e.table_index WHEN -1 THEN -1"
-                                + tableIds + " END)");
+        ExceptionDetails.pruneEntries(dialect, "_slicerelay_unconverted", schema);
     }
 
     public static List<Warning> listWarnings(Dialect dialect, Schema schema) throws SQLException {

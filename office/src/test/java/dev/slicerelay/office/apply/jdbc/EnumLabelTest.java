@@ -84,7 +84,6 @@ class EnumLabelTest extends OfficeTestBase {
 
     @Test
     void localValuesStayWithTheirRowsWhenKeyLabelsAreSwapped() throws SQLException {
-        assumeTrue(engine == Engine.POSTGRES, "SQLite has no enums");
         String quota = "quota: id integer key; tier text key";
         office.setSchema(createSchema(quota, "a", "b"));
         office.reconcileRows("quota|1|a", "quota|1|b", "quota|2|a", "quota|2|b");
@@ -96,6 +95,29 @@ class EnumLabelTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT * FROM quota"))
                 .containsExactlyInAnyOrder("1|b|was a", "1|a|was b", "2|b|was a", "2|a|was b");
+    }
+
+    @Test
+    void referencesAndSavedValuesFollowShiftedKeyLabels() throws SQLException {
+        String tables = "rate: tier text; size integer\nitem: id integer; tier text > rate.tier";
+        office.setSchema(createSchema(tables, "a", "b", "c"));
+        office.reconcileRows("rate|a|1", "rate|b|2", "rate|c|3", "item|1|a", "item|2|b");
+        office.executeSql(
+                "ALTER TABLE rate ADD memo text",
+                "UPDATE rate SET memo = 'was ' || tier",
+                "CREATE TABLE note (tier tier REFERENCES rate, item_id integer REFERENCES item)",
+                "INSERT INTO note VALUES ('a', 2)");
+        office.deliverChanges("-item|2", "-rate|c");
+
+        office.setSchema(createSchema(tables, "b", "c", "it's \"d\"", "a"));
+        office.reconcileRows("rate|b|1", "rate|c|2", "rate|a|4", "item|1|b");
+        office.deliverChanges("+rate|it's \"d\"|3");
+
+        assertThat(office.queryRows("SELECT * FROM rate"))
+                .containsExactlyInAnyOrder("b|1|was a", "c|2|was b", "it's \"d\"|3|was c", "a|4|null");
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactlyInAnyOrder("1|b", "2|c");
+        assertThat(office.queryRows("SELECT tier FROM note")).containsExactly("b");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
     }
 
     @Test

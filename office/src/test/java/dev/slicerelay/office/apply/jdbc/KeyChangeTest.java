@@ -335,6 +335,72 @@ class KeyChangeTest extends OfficeTestBase {
         assertThat(office.listExceptions()).containsExactly("PARKED item|5");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningRowReplacesItsPlaceholder(boolean isLarge) throws SQLException {
+        loadItems("id integer; name text", "1|a", "2|b");
+        addNote("id", "integer", "1), (2");
+        migrateItems("id integer; name text; code text key");
+        office.executeSql("UPDATE item SET shelf = 'latest' WHERE id = 1");
+        office.setLargeDeliveries(isLarge);
+        office.deliverChanges("+item|3|c|z");
+
+        office.deliverChanges("+item|1|changed|x");
+        office.restartOffice();
+        office.deliverChanges("+item|2|b|y");
+
+        assertShelves("code, name", "x|changed|latest", "y|b|s2", "z|c|null");
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(listSavedValues()).isEmpty();
+        assertThat(office.queryRows("SELECT * FROM note")).containsExactlyInAnyOrder("1", "2");
+        assertThat(office.queryRows("SELECT 1 FROM _slicerelay_placeholder")).isEmpty();
+    }
+
+    @Test
+    void uniqueKeyIdentifiesAReturningRowAfterTwoChangesOfKey() throws SQLException {
+        loadItems("id integer; code text unique", "1|a", "2|b");
+        addNote("id", "integer", "1), (2");
+        office.addRefusal("item", "UPDATE", "true");
+        migrateItems("code#2 text unique; serial#3 text key");
+
+        migrateItems("code#2 text unique; serial#3 text; number#4 integer key", "b|y|20");
+        office.deliverChanges("+item|c|z|30");
+        office.deliverChanges("+item|a|x|10");
+
+        assertShelves("code, number", "a|10|s1", "b|20|s2", "c|30|null");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|10", "PARKED item|20");
+    }
+
+    @Test
+    void deletedPlaceholderSavesItsLatestLocalValues() throws SQLException {
+        loadItems("id integer", "1", "2");
+        addNote("id", "integer", "1), (2");
+        migrateItems("id integer unique; code text key");
+        office.executeSql("UPDATE item SET shelf = CASE id WHEN 1 THEN 'latest' END", "DELETE FROM note");
+        office.retryExceptions();
+        assertShelves("code");
+
+        office.deliverChanges("+item|1|a", "+item|2|b");
+
+        assertShelves("code", "a|latest", "b|null");
+        assertThat(listSavedValues()).isEmpty();
+    }
+
+    @Test
+    void placeholderGetsTheCopiedKeyWhenTheOriginalIsDropped() throws SQLException {
+        loadItems("id integer", "1", "2");
+        addNote("id", "integer", "1");
+        migrateItems("id integer unique; new_id bigint key", "2|2", "null|3");
+
+        migrateItems("new_id#2 bigint", "2", "3");
+
+        assertShelves("new_id", "1|s1", "2|s2", "3|null");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
+        office.deliverChanges("+item|1");
+        assertThat(listSavedValues()).isEmpty();
+        assertNewRowIsRetainedByNote("50");
+    }
+
     /** Requires that the foreign key of {@link #addNote} references the key, which is 50 in {@code row}. */
     private void assertNewRowIsRetainedByNote(String row) throws SQLException {
         office.deliverChanges("+item|" + row);

@@ -44,28 +44,14 @@ class OpenKeyIssuesTest extends OfficeTestBase {
     }
 
     @Test
-    void returningRowReplacesItsPlaceholder() throws SQLException {
-        migrateTable("item: id integer unique; new_id bigint; code text key");
-        office.deliverChanges("+item|1|1|a");
-        office.retryExceptions();
+    void returningRowWithoutAnyFormerKeyReplacesItsPlaceholder() throws SQLException {
+        migrateTable("item: new_id#2 bigint; code#3 text key");
+        office.deliverChanges("+item|1|a");
         List<String> codes = office.queryRows("SELECT code FROM item");
 
         KnownIssue.expectFailure(
                 "A row that is retained under a placeholder key is not recognized when it returns",
                 () -> assertThat(codes).containsExactly("a"));
-    }
-
-    @Test
-    void returningRowGetsTheLatestLocalValueOfItsPlaceholder() throws SQLException {
-        migrateTable("item: id integer unique; new_id bigint; code text key");
-        office.executeSql("UPDATE item SET shelf = 'latest'", "DELETE FROM note");
-        office.retryExceptions();
-        office.deliverChanges("+item|1|1|a");
-        List<String> shelves = office.queryRows("SELECT shelf FROM item");
-
-        KnownIssue.expectFailure(
-                "A row that is retained under a placeholder key is not recognized when it returns",
-                () -> assertThat(shelves).containsExactly("latest"));
     }
 
     @Test

@@ -1,0 +1,212 @@
+package dev.slicerelay.office.apply.migration;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.LabelRenames;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.UserTypes;
+import dev.slicerelay.office.apply.rows.LocalValues;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Renames the labels of enum keys in SQLite, which stores them as text, together with the references to them and the keys of saved
+ * values. Otherwise the delivery would address each row by a text that now denotes another row, or none.
+ *
+ * <p>A comparison must report the renamed values, so the constructor, which selects the columns, writes nothing.
+ */
+public final class KeyLabels {
+    private static final String TEMPORARY_PREFIX = SqlText.OWN_PREFIX + "renamed_";
+
+    private final Dialect dialect;
+    private final SqlSession session;
+    private final LocalCatalog catalog;
+    private final Map<TableName, Table> storedTables = new HashMap<>();
+
+    /** The replicated columns that have renames, in tables that keep their keys. */
+    private final Map<ColumnName, LabelRenames> candidates = new HashMap<>();
+
+    private final Map<ColumnName, LabelRenames> selectedColumns = new LinkedHashMap<>();
+
+    /** The names before the migration, as the catalog spells them. */
+    private record ColumnName(TableName table, String column) {}
+
+    public KeyLabels(Dialect dialect, LocalCatalog catalog, Schema stored, Schema next) throws SQLException {
+        this.dialect = dialect;
+        this.catalog = catalog;
+        session = dialect.getSession();
+        if (dialect.getUserTypes().equals(UserTypes.NONE) && !stored.equals(next)) {
+            for (Map.Entry<ColumnName, LabelRenames> key :
+                    findRenamedKeys(stored, next).entrySet()) {
+                Set<ColumnName> columns = new LinkedHashSet<>();
+                addWithReferences(key.getKey(), key.getValue(), columns);
+                if (shouldRename(columns, key.getValue())) {
+                    columns.forEach(column -> selectedColumns.put(column, key.getValue()));
+                }
+            }
+        }
+    }
+
+    private Map<ColumnName, LabelRenames> findRenamedKeys(Schema stored, Schema next) {
+        Map<ColumnName, LabelRenames> keys = new LinkedHashMap<>();
+        SchemaDiff diff = SchemaDiff.between(stored, next);
+        for (int storedIndex = 0; storedIndex < stored.tables().size(); storedIndex++) {
+            Table table = stored.getTable(storedIndex);
+            LocalTable local = catalog.findTable(dialect.getTableName(table));
+            if (local == null) {
+                continue;
+            }
+            storedTables.put(local.name(), table);
+            int index = diff.getNextIndex(storedIndex);
+            if (index == SchemaDiff.ABSENT || !diff.getTable(index).keepsKey()) {
+                continue;
+            }
+            LabelRenames.listByColumn(stored, next, diff, index).forEach((nextColumn, renames) -> {
+                int columnIndex = diff.getTable(index).getPreviousColumn(nextColumn);
+                Column column = table.columns().get(columnIndex);
+                if (!Objects.requireNonNull(column.userType()).isArray()
+                        && local.findColumn(column.name()).isPresent()) {
+                    candidates.put(getName(local, column.name()), renames);
+                    if (table.keyColumns().contains(columnIndex)) {
+                        keys.put(getName(local, column.name()), renames);
+                    }
+                }
+            });
+        }
+        return keys;
+    }
+
+    private static ColumnName getName(LocalTable table, String column) {
+        return new ColumnName(table.name(), table.getColumn(column).name());
+    }
+
+    private void addWithReferences(ColumnName column, LabelRenames renames, Set<ColumnName> columns) {
+        if ((isLocal(column) || renames.equals(candidates.get(column))) && columns.add(column)) {
+            for (LocalForeignKey key : catalog.getForeignKeysTo(column.table())) {
+                int index = catalog.getTable(column.table()).findIndex(key.parentColumns(), column.column());
+                if (index >= 0) {
+                    addWithReferences(
+                            getName(
+                                    catalog.getTable(key.child()),
+                                    key.childColumns().get(index)),
+                            renames,
+                            columns);
+                }
+            }
+        }
+    }
+
+    private boolean isLocal(ColumnName column) {
+        return !storedTables.containsKey(column.table())
+                || listLocalColumns(column.table()).contains(column.column());
+    }
+
+    private List<String> listLocalColumns(TableName name) {
+        Table table = storedTables.get(name);
+        return table == null ? List.of() : catalog.getTable(name).listLocalColumns(table);
+    }
+
+    /** Leaves the rows to the delivery if triggers are all that depends on them, or if a stored text would become ambiguous. */
+    private boolean shouldRename(Set<ColumnName> columns, LabelRenames renames) throws SQLException {
+        List<String> addedTexts = renames.newTexts().values().stream()
+                .filter(text -> !renames.newTexts().containsKey(text))
+                .toList();
+        for (ColumnName column : columns) {
+            if (catalog.getTable(column.table()).getColumn(column.column()).generated()
+                    || session.hasRows("SELECT 1 FROM " + column.table().toSql() + " WHERE "
+                            + SqlText.quoteName(column.column()) + " IN (" + formatLiterals(addedTexts) + ") AND NOT "
+                            + formatIsRenamed(SqlText.quoteName(column.column()), renames))) {
+                return false;
+            }
+        }
+        return columns.stream()
+                        .anyMatch(column -> isLocal(column)
+                                || !listLocalColumns(column.table()).isEmpty())
+                || columns.stream()
+                        .noneMatch(column -> catalog.getTable(column.table()).hasTriggers());
+    }
+
+    /** Returns the expression of the values that {@code column} has after {@link #renameLabels}, if that changes any. */
+    public Optional<String> findExpression(LocalTable table, String column) {
+        return Optional.ofNullable(selectedColumns.get(getName(table, column)))
+                .map(renames -> formatNewText(SqlText.quoteName(column), renames));
+    }
+
+    /** Precedes all renames of tables and columns. Writes temporary texts first, since labels may have swapped theirs. */
+    void renameLabels() throws SQLException {
+        for (Map.Entry<ColumnName, LabelRenames> entry : selectedColumns.entrySet()) {
+            TableName table = entry.getKey().table();
+            String column = SqlText.quoteName(entry.getKey().column());
+            String update = dialect.getLocalValueSyntax().formatUpdatePrefix(catalog.getTable(table)) + " SET ";
+            dialect.getSchemaStatements()
+                    .runWithoutTriggers(
+                            table,
+                            () -> dialect.getRowStatements().runWithoutChecks(() -> {
+                                session.executeSql(update + column + " = '" + TEMPORARY_PREFIX + "' || "
+                                        + formatNewText(column, entry.getValue()) + " WHERE "
+                                        + formatIsRenamed(column, entry.getValue()));
+                                session.executeSql(update + formatPrefixRemoval(column));
+                            }));
+            Table replicated = storedTables.get(table);
+            if (replicated != null) {
+                renameSavedKeys(replicated, entry.getKey(), entry.getValue());
+            }
+        }
+    }
+
+    private void renameSavedKeys(Table table, ColumnName column, LabelRenames renames) throws SQLException {
+        String update = "UPDATE OR REPLACE _slicerelay_local_value SET ";
+        for (List<String> keyNames : new LocalValues(dialect).listEntryKeys(table)) {
+            int index = catalog.getTable(column.table()).findIndex(keyNames, column.column());
+            if (index >= 0) {
+                String text = "(iif(json_valid(row_key), row_key, '[]') ->> " + index + ")";
+                session.executeUpdate(
+                        update + "row_key = '" + TEMPORARY_PREFIX + "' || json_replace(row_key, '$[" + index + "]', "
+                                + formatNewText(text, renames) + ") WHERE table_name = ? AND key_columns = ? AND "
+                                + formatIsRenamed(text, renames),
+                        table.getDisplayName(),
+                        SqlText.quoteNames(keyNames));
+            }
+        }
+        session.executeUpdate(update + formatPrefixRemoval("row_key") + " AND table_name = ?", table.getDisplayName());
+    }
+
+    private static String formatPrefixRemoval(String column) {
+        return column + " = substr(" + column + ", " + (TEMPORARY_PREFIX.length() + 1) + ") WHERE " + column + " GLOB '"
+                + TEMPORARY_PREFIX + "*'";
+    }
+
+    private String formatIsRenamed(String expression, LabelRenames renames) {
+        return expression + " IN ("
+                + formatLiterals(List.copyOf(renames.newTexts().keySet())) + ")";
+    }
+
+    private String formatNewText(String expression, LabelRenames renames) {
+        return "CASE " + expression
+                + SqlText.joinEach(
+                        List.copyOf(renames.newTexts().entrySet()),
+                        "",
+                        rename -> " WHEN " + dialect.getLocalValueSyntax().quoteLiteral(rename.getKey()) + " THEN "
+                                + dialect.getLocalValueSyntax().quoteLiteral(rename.getValue()))
+                + " ELSE " + expression + " END";
+    }
+
+    private String formatLiterals(List<String> texts) {
+        return SqlText.joinEach(texts, ", ", dialect.getLocalValueSyntax()::quoteLiteral);
+    }
+}
