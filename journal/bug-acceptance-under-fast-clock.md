@@ -7,13 +7,14 @@ office without any command, and destroyed the only copy of a row.
 
 **Cause.** Every position with a creation time before the acceptance counted as superseded.
 
-**Fix.** A source can lose positions only where an epoch ends. Once one has ended after the acceptance, a position's time no longer counts if it is in that epoch,
-if its office reports the current acceptance, or if the next server run began before the acceptance by the clock.
+**Fix.** A position of the [lineage](bug-acceptance-lost-after-restart.md) that the latest acceptance began is never superseded, whatever its time. The check
+for a restore of all tables compared times too, and now uses the lineage.
 
-**Rejected.** Ignoring times after any restart needs no clock, but an office that was dark during a restore would then need a second `accept-history`.
-The current acceptance alone proves nothing, because an office also adopts it when a relay welcomes it for a reconciliation.
+**Failed.** The first fix used the acceptance that an office reports. It locked out offices that were welcomed and not yet reconciled, and still rewound one that had
+restarted. Ignoring times after any restart needs no clock, but an office that was dark during a restore would then need a second `accept-history`.
 
-**What stays.** An office keeps its acceptance only in memory. So it is still rewound if it has restarted, its whole epoch is lost, its position precedes the
-wrong time, and the restore follows that time.
+**What stays.** Time still decides if a restore has lost a whole acceptance. It stops counting once an epoch begins, or has its last horizon, before the stored
+acceptance. So a wrong result needs a backup with an acceptance under a fast clock and no horizon since the correction, a second acceptance within the clock's error,
+and then a physical restore of that backup.
 
-**Test.** `HistoryTest.acceptanceUnderFastClockSupersedesNoLaterLoss`.
+**Tests.** `HistoryTest.acceptanceUnderFastClockSupersedesNoLaterLoss` and `acceptanceUnderFastClockSupersedesNoLaterEpoch`.

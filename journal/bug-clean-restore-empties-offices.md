@@ -21,15 +21,18 @@ cover these dumps:
 
 - A followed key that is lost while `pg_restore` is connected pauses delivery until the keys are back or `init` confirms. The source records this, so it
   outlasts a killed restore, and a routine restore of some tables needs no command.
-- A dropped key stays pending while any DDL waits for a lock. That covers a script under `psql`, which otherwise reaches the primary keys, whose loss
+- A dropped key stays pending while the removal of another object waits for a lock. That covers a script under `psql`, which otherwise reaches the primary keys, whose loss
   pauses delivery.
 
 An independent tester of the core (a model) let such a restore complete, which rewound the offices silently. A catalog in which every captured table is
 another relation now needs `accept-history` or `init` (`restoreOfAllTablesAwaitsAcceptHistory`).
 
-**Still open.** Such a script that is killed or suspended between the foreign keys and the primary keys is, statement for statement, a migration that
-drops foreign keys. So is a `pg_restore` that is killed there while no relay runs.
+**Interrupted restores.** A restore that failed at a primary key, because a newer table references it, was too short for any relay to see its session. But it had
+dropped the capture triggers, which no migration does. A table that has lost both its foreign keys and its trigger is now evidence by itself. So is `psql` waiting
+at a statement in the exact form of `pg_dump`, which is where an operator interrupts a script.
 
-**Cost.** A migration that drops a followed key during an unrelated `pg_restore` needs `init`.
+**Still open.** A restore that ends between the first foreign key and the first trigger, before any relay has seen its session, is statement for statement a migration
+that drops foreign keys. A marker policy on each user table would show it in new dumps of one schema. That was not built: it changes users' schemas, needs an
+exclusive lock on each table, and is missing from every existing dump.
 
-**Test.** `PendingChangeGuardTest.cleanRestoreRemovesNothingBeforeAcceptHistory` and the three tests after it.
+**Tests.** `PendingChangeGuardTest.cleanRestoreRemovesNothingBeforeAcceptHistory`, the tests after it, and `RestoreDetectionTest`.

@@ -53,12 +53,15 @@ public record FleetStatus(
         List<PublishedState.OfficeRow> officeRows;
         List<Warning> warnings;
         DeliveryPolicy policy;
+        DeliveryPolicy effectivePolicy;
         PendingDefinition pendingDefinition;
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             officeRows = PublishedState.readOffices(connection);
             policy = PauseStore.readPolicy(connection);
             pendingDefinition = PendingDefinition.findLatest(connection).orElse(null);
+            effectivePolicy =
+                    pendingDefinition == null ? policy : PendingDefinition.readLatestHorizonPolicy(connection);
             warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
         }
         warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
@@ -74,6 +77,11 @@ public record FleetStatus(
                 .map(row -> OfficeStatus.of(row, status, policy.getPause(row.id())))
                 .sorted(OfficeStatus.WORST_FIRST)
                 .toList();
+        long deferredResumeCount = officeRows.stream()
+                .filter(row -> row.hasToken()
+                        && effectivePolicy.getPause(row.id()).paused()
+                        && !policy.getPause(row.id()).paused())
+                .count();
         SourceStatus.OpenTransaction oldest = status.oldestTransaction();
         Capture capture = new Capture(
                 status.latestHorizon().horizon(),
@@ -88,7 +96,7 @@ public record FleetStatus(
                 FleetSummary.of(relays, offices),
                 capture,
                 pendingDefinition,
-                listProblems(status, relays, offices),
+                listProblems(status, relays, offices, deferredResumeCount),
                 warnings,
                 relays,
                 offices);
@@ -154,7 +162,7 @@ public record FleetStatus(
     }
 
     private static List<String> listProblems(
-            SourceStatus status, List<RelayStatus> relays, List<OfficeStatus> offices) {
+            SourceStatus status, List<RelayStatus> relays, List<OfficeStatus> offices, long deferredResumeCount) {
         List<String> problems = new ArrayList<>();
         if (status.blockedReason() != null) {
             problems.add(PAUSED_PREFIX + status.blockedReason());
@@ -172,6 +180,10 @@ public record FleetStatus(
             problems.add(
                     "The source was restored and lacks changes that " + foreignCount
                             + " of the offices have applied. To make them equal to the source, run: slicerelay accept-history --source URL");
+        }
+        if (deferredResumeCount > 0) {
+            problems.add("Deliveries to " + deferredResumeCount
+                    + " of the resumed offices continue once the pending change of the rules or the schema is active.");
         }
         return problems;
     }

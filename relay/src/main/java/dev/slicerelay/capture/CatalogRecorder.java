@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,10 @@ public final class CatalogRecorder {
                 recorded = Retries.retryConflicts(limit.timeout(), _ -> {
                     connection.setAutoCommit(false);
                     connection.rollback();
+                    Set<Integer> loadingPids = RestoreSession.listLoadingSessions(connection);
+                    connection.rollback();
                     Sql.executeScript(connection, Sql.getResource(CatalogRecorder.class, "begin-catalog-snapshot.sql"));
-                    return appendState(connection, triggers, unreachedTableListener, compilationListener);
+                    return appendState(connection, loadingPids, triggers, unreachedTableListener, compilationListener);
                 });
             }
         }
@@ -82,6 +85,7 @@ public final class CatalogRecorder {
     /** Returns false if it created triggers instead, which only a later snapshot sees. */
     private static boolean appendState(
             Connection snapshot,
+            Set<Integer> loadingPids,
             Triggers triggers,
             Consumer<List<String>> unreachedTableListener,
             Consumer<CompiledCatalog> compilationListener)
@@ -93,7 +97,7 @@ public final class CatalogRecorder {
         }
         RestoreMarker.requireMarker(snapshot);
         Compilations compilations = Compilations.compileRules(snapshot);
-        RestoreSession.requireNoRestore(snapshot, compilations.getTarget(), rules.bindings());
+        RestoreSession.requireNoRestore(snapshot, compilations.getTarget(), rules.bindings(), loadingPids);
         long[] tableIds = compilations.listRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds, false);
         if (!uncapturedTables.isEmpty()) {

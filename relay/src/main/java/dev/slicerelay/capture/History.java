@@ -7,27 +7,34 @@ import java.util.Set;
 /**
  * The horizons that the source has issued, including pruned ones.
  *
+ * <p>The upper 32 bits of an epoch's id are its <em>lineage</em>. All epochs that descend from one acceptance share it, on whichever
+ * server they begin. So a position alone shows whether its history had the latest acceptance, whatever the clocks were.
+ *
  * @param lastHorizons the last horizon of each epoch, and {@link Long#MAX_VALUE} for the current epoch
  * @param acceptedMicros when an operator last accepted this history as the replacement of all others, or 0
- * @param supersededMicros the creation time up to which positions are superseded: {@code acceptedMicros}, or 0 if the source's
- *     clock is known to have been behind that since
- * @param supersededEpochs the epochs that had ended in this history at the acceptance
- * @param laterEndedEpochs the epochs that have ended since. The source may have lost later positions at each such end.
+ * @param supersededMicros the creation time up to which positions of an unknown lineage are superseded: {@code acceptedMicros}, or
+ *     0 if the source's clock is known to have been behind that since
+ * @param supersededLineages those of the epochs that began before the acceptance
+ * @param laterLineages those of the other epochs. The source may have lost later positions at the end of each.
  */
 public record History(
         Map<Long, Long> lastHorizons,
         long acceptedMicros,
         long supersededMicros,
-        Set<Long> supersededEpochs,
-        Set<Long> laterEndedEpochs) {
+        Set<Long> supersededLineages,
+        Set<Long> laterLineages) {
     public History {
         lastHorizons = Map.copyOf(lastHorizons);
-        supersededEpochs = Set.copyOf(supersededEpochs);
-        laterEndedEpochs = Set.copyOf(laterEndedEpochs);
+        supersededLineages = Set.copyOf(supersededLineages);
+        laterLineages = Set.copyOf(laterLineages);
     }
 
     public History(Map<Long, Long> lastHorizons, long acceptedMicros) {
         this(lastHorizons, acceptedMicros, acceptedMicros, Set.of(), Set.of());
+    }
+
+    static long getLineage(long epoch) {
+        return epoch >> Integer.SIZE;
     }
 
     public boolean containsPosition(Position position) {
@@ -35,28 +42,22 @@ public record History(
     }
 
     /**
-     * Returns whether an office at {@code position} of another history may be reconciled with this one. A former primary that
-     * stays writable goes on issuing positions after the acceptance.
+     * Returns whether an office at {@code position} of another history may be reconciled with this one. Its lineage is unknown if
+     * the source has lost the acceptance that began it, or if source schema 3 or 4 began its epoch.
      */
     public boolean supersedesPosition(Position position) {
-        return isSupersededByEpoch(position)
-                || (position.createdMicros() <= supersededMicros && !laterEndedEpochs.contains(position.epoch()));
-    }
-
-    private boolean isSupersededByEpoch(Position position) {
-        return position.equals(Position.NONE) || supersededEpochs.contains(position.epoch());
+        return supersedesPosition(position, Long.MAX_VALUE);
     }
 
     /**
-     * As {@link #supersedesPosition(Position)}, for a position whose own history was last accepted at {@code
-     * otherAcceptedMicros}. That distinguishes two origins of an unknown epoch: a former primary that has restarted has an
-     * earlier acceptance, and a promoted standby of this server has the same.
+     * As {@link #supersedesPosition(Position)}, for a position whose own history was last accepted at {@code otherAcceptedMicros}
+     * or earlier. That identifies a former primary of an unknown lineage, which issues positions after the acceptance.
      */
     public boolean supersedesPosition(Position position, long otherAcceptedMicros) {
-        if (otherAcceptedMicros == acceptedMicros && !laterEndedEpochs.isEmpty()) {
-            return isSupersededByEpoch(position);
-        }
-        return supersedesPosition(position)
-                || (!lastHorizons.containsKey(position.epoch()) && otherAcceptedMicros < acceptedMicros);
+        long lineage = getLineage(position.epoch());
+        return position.equals(Position.NONE)
+                || supersededLineages.contains(lineage)
+                || (!laterLineages.contains(lineage)
+                        && (position.createdMicros() <= supersededMicros || otherAcceptedMicros < acceptedMicros));
     }
 }

@@ -83,7 +83,7 @@ public final class Installation {
     }
 
     public static History readHistory(Connection connection) throws SQLException {
-        record Epoch(long id, long lastHorizon, long acceptedMicros, boolean superseded, boolean precedesClockReset) {}
+        record Epoch(long id, long lastHorizon, long acceptedMicros, boolean superseded, boolean followsClockReset) {}
         List<Epoch> epochs = Sql.queryRows(
                 connection,
                 Sql.getResource(Installation.class, "read-epochs.sql"),
@@ -93,11 +93,14 @@ public final class Installation {
         return new History(
                 epochs.stream().collect(Collectors.toMap(Epoch::id, Epoch::lastHorizon)),
                 acceptedMicros,
-                epochs.stream().anyMatch(Epoch::precedesClockReset) ? 0 : acceptedMicros,
-                epochs.stream().filter(Epoch::superseded).map(Epoch::id).collect(Collectors.toSet()),
+                epochs.stream().anyMatch(Epoch::followsClockReset) ? 0 : acceptedMicros,
                 epochs.stream()
-                        .filter(epoch -> !epoch.superseded() && epoch.lastHorizon() != Long.MAX_VALUE)
-                        .map(Epoch::id)
+                        .filter(Epoch::superseded)
+                        .map(epoch -> History.getLineage(epoch.id()))
+                        .collect(Collectors.toSet()),
+                epochs.stream()
+                        .filter(epoch -> !epoch.superseded())
+                        .map(epoch -> History.getLineage(epoch.id()))
                         .collect(Collectors.toSet()));
     }
 
@@ -144,11 +147,15 @@ public final class Installation {
                                 "slicerelay is not installed in this database; run: slicerelay init --source URL --rules FILE"));
     }
 
+    static boolean hasNewOrigin(Connection connection) throws SQLException {
+        return Sql.queryFirstRow(
+                        connection, Sql.getResource(Installation.class, "has-new-origin.sql"), row -> row.getBoolean(1))
+                .orElse(false);
+    }
+
     /** Refuses a schema that a dump copied, because its transaction ids are not comparable with the cluster's. */
     public static void requireSameOrigin(Connection connection) throws SQLException {
-        if (Sql.queryFirstRow(
-                        connection, Sql.getResource(Installation.class, "has-new-origin.sql"), row -> row.getBoolean(1))
-                .orElse(false)) {
+        if (hasNewOrigin(connection)) {
             throw new ConfigurationException(
                     "the source was restored from a dump, copied or upgraded, so it has a new history;"
                             + " once its data is complete, run: slicerelay accept-history --source URL");

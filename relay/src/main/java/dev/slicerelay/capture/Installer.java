@@ -51,6 +51,13 @@ public final class Installer {
             List<String> scripts = new ArrayList<>(extraScripts);
             scripts.add(RestoreMarker.CREATION_SCRIPT);
             SourceSchema.migrateSchema(connection, scripts, LOCK_RETRY_TIMEOUT);
+            // The dry run of accept-history cannot compile bindings of version 1.
+            if (Installation.hasNewOrigin(connection)
+                    && Installation.findBindings(connection)
+                            .filter(Compilation::lacksApprovedTables)
+                            .isPresent()) {
+                storeRules(connection, compiled);
+            }
             Installation.requireSameOrigin(connection);
             createRestoreMarker(connection);
             // Triggers come first, so that relays keep delivering under the old rules while a table's lock is
@@ -60,12 +67,7 @@ public final class Installer {
             SourceSchema.transferSchema(connection, tableIds, LOCK_RETRY_TIMEOUT);
             SourceSchema.retireSharedFunctions(connection, tableIds, LOCK_RETRY_TIMEOUT);
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
-            Sql.executeUpdate(
-                    connection,
-                    Sql.getResource(Installer.class, "store-rules.sql"),
-                    compiled.text(),
-                    compilation.bindings(),
-                    compilation.definition().id());
+            storeRules(connection, compiled);
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             if (Activation.activateWithoutRelays(connection)) {
                 CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
@@ -102,6 +104,15 @@ public final class Installer {
             // The installed rules no longer fit, or their release had no approval.
             return Optional.empty();
         }
+    }
+
+    private static void storeRules(Connection connection, CompiledRules compiled) throws SQLException {
+        Sql.executeUpdate(
+                connection,
+                Sql.getResource(Installer.class, "store-rules.sql"),
+                compiled.text(),
+                compiled.compilation().bindings(),
+                compiled.compilation().definition().id());
     }
 
     private static void createRestoreMarker(Connection connection) throws SQLException {

@@ -39,6 +39,13 @@ public record PendingDefinition(long ageMillis, List<RelayProgress> relays) {
                         rows.stream().flatMap(row -> row.relays.stream()).toList()));
     }
 
+    /** Returns the policy that relays follow, which lacks a resume while a definition is pending. */
+    public static DeliveryPolicy readLatestHorizonPolicy(Connection connection) throws SQLException {
+        return CatalogState.findLatestState(connection)
+                .map(CatalogState::policy)
+                .orElse(DeliveryPolicy.UNRESTRICTED);
+    }
+
     /** Polls until no definition is pending, or returns the first result that fails {@code keepsWaiting} or that no relay prepares. */
     public static Optional<PendingDefinition> awaitActivation(Source source, Predicate<PendingDefinition> keepsWaiting)
             throws SQLException, InterruptedException {

@@ -2,6 +2,7 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -69,9 +70,10 @@ public record SourceStatus(
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             Installation.requireSameOrigin(snapshot);
             RestoreMarker.requireMarker(snapshot);
-            long[] relationIds =
-                    Installation.readRules(snapshot).compileRules(snapshot).getRelationIds();
-            List<String> tables = Triggers.findUncapturedTables(snapshot, relationIds);
+            Installation.StoredRules rules = Installation.readRules(snapshot);
+            Compilation target = rules.compileRules(snapshot);
+            RestoreSession.requireNoKnownRestore(snapshot, target, rules.bindings());
+            List<String> tables = Triggers.findUncapturedTables(snapshot, target.getRelationIds());
             return tables.isEmpty()
                     ? null
                     : "the capture trigger of " + String.join(", ", tables)

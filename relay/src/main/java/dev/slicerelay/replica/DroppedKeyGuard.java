@@ -27,6 +27,10 @@ final class DroppedKeyGuard {
         policy = next;
     }
 
+    boolean isPausing() {
+        return isPausing;
+    }
+
     /** Returns the policy that sessions must follow. */
     DeliveryPolicy getEffectivePolicy() {
         DeliveryPolicy current = requireNonNull(policy);

@@ -233,7 +233,11 @@ final class Preparation implements AutoCloseable {
         }
         nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
         boolean isPrepared = phase == Phase.PREPARED;
-        FeedSource.Peers peers = source.reportPreparation(definition.id(), isPrepared, formatProgress());
+        String progress = formatProgress()
+                + (sink.isPausedForDroppedKey()
+                        ? "; deliveries wait for the switch, because a dropped foreign key would bring rows"
+                        : "");
+        FeedSource.Peers peers = source.reportPreparation(definition.id(), isPrepared, progress);
         long timeoutNanos = Math.max(MIN_ACTIVATION_TIMEOUT_NANOS, phaseStartNanos - startNanos);
         if (isPrepared
                 && (isOverdue || peers == FeedSource.Peers.PREPARED || nowNanos - phaseStartNanos >= timeoutNanos)) {

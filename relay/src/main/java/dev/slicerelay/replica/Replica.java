@@ -241,6 +241,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
         blockedReason = reason;
     }
 
+    @Override
+    public boolean isPausedForDroppedKey() {
+        return droppedKeyGuard.isPausing();
+    }
+
     /** Returns the definition that the store is loading or preparing, or else the active one. */
     public Optional<Definition> findLatestDefinition() {
         return Optional.ofNullable(sliceStore).map(SliceStore::getLatestDefinition);

@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The result of compiling a rules file.
@@ -41,6 +42,35 @@ public record Compilation(
                 && identities.stream()
                         .noneMatch(
                                 table -> others.stream().anyMatch(other -> other.relationId() == table.relationId()));
+    }
+
+    /** Returns whether every captured table has a relation of {@code otherBindings}. */
+    public boolean hasOnlyRelationsOf(String otherBindings) {
+        Set<Long> others = listRelationIds(otherBindings);
+        return identities.stream().allMatch(table -> others.contains(table.relationId()));
+    }
+
+    /** Returns whether only init can continue from {@code bindings}, because their release recorded no approval. */
+    public static boolean lacksApprovedTables(String bindings) {
+        return Bindings.parseJson(bindings).approvedTableIds().isEmpty();
+    }
+
+    /** Returns the object ids of the tables that {@code bindings} know. */
+    public static Set<Long> listRelationIds(String bindings) {
+        return Bindings.parseJson(bindings).identities().stream()
+                .map(TableIdentity::relationId)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the object ids of the captured relations that have a followed constraint in {@code otherBindings}. */
+    public long[] listReferencingRelationIds(String otherBindings) {
+        Bindings other = Bindings.parseJson(otherBindings);
+        return other.identities().stream()
+                .filter(table ->
+                        other.references().stream().anyMatch(key -> !key.declared() && key.childId() == table.id()))
+                .mapToLong(TableIdentity::relationId)
+                .filter(relationId -> identities.stream().anyMatch(table -> table.relationId() == relationId))
+                .toArray();
     }
 
     /** Returns the object id of each table of the definition's schema. */

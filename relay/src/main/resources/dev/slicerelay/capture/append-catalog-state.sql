@@ -1,19 +1,20 @@
--- Stores a catalog state with its first horizon, and starts an epoch if the server has restarted. COMMIT is sent in the
--- same round trip, so a paused client never holds the horizon number.
-WITH input AS (
+-- Stores a catalog state with its first horizon, and starts an epoch after a restart of the server or an accept-history. COMMIT is
+-- sent in the same round trip, so a paused client never holds the horizon number.
+WITH current_epoch AS (
+    SELECT id FROM (SELECT * FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) latest
+    WHERE server_started_at = pg_postmaster_start_time() AND NOT slicerelay.is_superseded(id)
+), input AS (
     SELECT ?::text::oid[] AS relations, ?::text::oid[] AS types, ?::bigint AS checksum,
         ?::text[]::name[] AS vacant_names, ?::text AS state, ?::text AS bindings,
         ?::text AS active_rules, ?::text AS active_bindings, ?::bigint AS pending_definition,
         coalesce((SELECT max(number) + 1 FROM slicerelay.horizon), (
-            -- The latest epoch has no horizon yet. If the server has restarted since, the next one needs its own number.
-            SELECT first_horizon + (server_started_at <> pg_postmaster_start_time())::integer
+            -- The latest epoch has no horizon yet. If it has ended, the next one needs its own number.
+            SELECT first_horizon + (NOT EXISTS (TABLE current_epoch))::integer
             FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1), 1) AS number
-), current_epoch AS (
-    SELECT id FROM (SELECT * FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) latest
-    WHERE server_started_at = pg_postmaster_start_time()
 ), new_epoch AS (
-    INSERT INTO slicerelay.epoch (first_horizon, origin)
-    SELECT number, slicerelay.get_origin() FROM input WHERE NOT EXISTS (TABLE current_epoch)
+    INSERT INTO slicerelay.epoch (id, follows_clock_reset, first_horizon, origin)
+    SELECT id, follows_clock_reset, number, slicerelay.get_origin() FROM input, slicerelay.generate_epoch()
+    WHERE NOT EXISTS (TABLE current_epoch)
     RETURNING id
 ), new_state AS (
     INSERT INTO slicerelay.catalog_state (first_horizon, relations, types, vacant_names, checksum, state)

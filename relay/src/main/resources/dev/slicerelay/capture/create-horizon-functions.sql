@@ -7,6 +7,30 @@ CREATE OR REPLACE FUNCTION slicerelay.get_origin() RETURNS text LANGUAGE sql AS 
     FROM pg_control_system(), pg_database WHERE datname = current_database()
 $$;
 
+-- The upper 32 bits of an epoch's id are its lineage. The epoch's own row is not enough, because accept-history does not see an
+-- epoch that begins concurrently.
+CREATE OR REPLACE FUNCTION slicerelay.is_superseded(epoch_id bigint) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM slicerelay.epoch WHERE superseded AND id >> 32 = epoch_id >> 32)
+$$;
+
+-- The values of the next epoch. It continues the latest lineage unless that is superseded. A new lineage depends only on stored
+-- values, so every copy of an accepted source begins the same one.
+CREATE OR REPLACE FUNCTION slicerelay.generate_epoch(OUT id bigint, OUT follows_clock_reset boolean) LANGUAGE plpgsql AS $$
+DECLARE
+    accepted_at timestamptz := (SELECT history_accepted_at FROM slicerelay.installation);
+    latest_id bigint := (SELECT e.id FROM slicerelay.epoch e ORDER BY first_horizon DESC LIMIT 1);
+    lineage_id bigint := latest_id;
+BEGIN
+    id := uuid_hash_extended(gen_random_uuid(), 0);
+    follows_clock_reset := false;
+    IF slicerelay.is_superseded(latest_id) THEN
+        lineage_id := hashint8extended(latest_id, slicerelay.to_micros(accepted_at));
+    ELSIF least(clock_timestamp(), (SELECT max(created_at) FROM slicerelay.horizon WHERE epoch = latest_id)) < accepted_at THEN
+        follows_clock_reset := true;
+    END IF;
+    id := (coalesce(lineage_id, id) >> 32 << 32) | (id & 4294967295);
+END $$;
+
 -- Changes with every write to a catalog row that describes the given objects, with the rules and pauses, and with each run of the
 -- server. VACUUM and ANALYZE update pg_class in place, which keeps xmin. STABLE makes it use the caller's snapshot.
 -- It also changes when a relation takes one of vacant_names, or the schema of such a relation is renamed.

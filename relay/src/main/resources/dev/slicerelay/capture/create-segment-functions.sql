@@ -59,7 +59,7 @@ END $$;
 -- history continues. The server may have been restored since the latest horizon, so the new one starts an epoch.
 CREATE OR REPLACE FUNCTION slicerelay.verify_journal() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    new_epoch bigint;
+    new_epoch record;
     new_number bigint;
 BEGIN
     IF slicerelay.has_markers() THEN
@@ -71,15 +71,15 @@ BEGIN
     IF slicerelay.has_markers() THEN
         RETURN;
     END IF;
-    new_epoch := uuid_hash_extended(gen_random_uuid(), 0);
+    new_epoch := slicerelay.generate_epoch();
     WHILE new_number IS NULL AND EXISTS (TABLE slicerelay.horizon) LOOP
         INSERT INTO slicerelay.horizon (number, epoch, catalog_state)
-        SELECT number + 1, new_epoch, catalog_state FROM slicerelay.horizon ORDER BY number DESC LIMIT 1
+        SELECT number + 1, new_epoch.id, catalog_state FROM slicerelay.horizon ORDER BY number DESC LIMIT 1
         ON CONFLICT DO NOTHING RETURNING number INTO new_number;
     END LOOP;
     -- If the horizons were removed too, no number may be reused. Each has taken a transaction id, which bounds their count.
-    INSERT INTO slicerelay.epoch (id, first_horizon, origin)
-    SELECT new_epoch, coalesce(new_number, first_horizon + txid_current()), origin
+    INSERT INTO slicerelay.epoch (id, follows_clock_reset, first_horizon, origin)
+    SELECT new_epoch.id, new_epoch.follows_clock_reset, coalesce(new_number, first_horizon + txid_current()), origin
     FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1;
     DELETE FROM slicerelay.horizon WHERE number < new_number;
     PERFORM slicerelay.mark_segment(segment) FROM generate_series(0, 3) segment;

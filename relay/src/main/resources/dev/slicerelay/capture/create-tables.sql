@@ -33,15 +33,22 @@ CREATE TABLE IF NOT EXISTS slicerelay.pause_command (
     revision bigint NOT NULL
 );
 
--- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.
+-- One run of the source server, or the part of it before or after an accept-history.
+-- origin identifies the cluster and this schema, and a dump does not preserve it.
 CREATE TABLE IF NOT EXISTS slicerelay.epoch (
     id bigint PRIMARY KEY DEFAULT uuid_hash_extended(gen_random_uuid(), 0),
     first_horizon bigint NOT NULL UNIQUE,
     origin text NOT NULL,
     server_started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
 );
--- Whether accept-history has run since the epoch ended here, which gives up its continuation on any other server.
-ALTER TABLE slicerelay.epoch ADD COLUMN IF NOT EXISTS superseded boolean NOT NULL DEFAULT false;
+-- superseded: accept-history has run since the epoch began, which gives up its lineage on any other server. See History.
+-- follows_clock_reset: the clock was behind history_accepted_at after that acceptance.
+ALTER TABLE slicerelay.epoch ADD COLUMN IF NOT EXISTS superseded boolean NOT NULL DEFAULT false,
+    ADD COLUMN IF NOT EXISTS follows_clock_reset boolean NOT NULL DEFAULT false;
+-- Format version 3 stored only the time of an acceptance.
+UPDATE slicerelay.epoch SET superseded = true WHERE first_horizon < (
+    SELECT max(first_horizon) FROM slicerelay.epoch, slicerelay.installation
+    WHERE format_version = 3 AND server_started_at < history_accepted_at);
 
 -- A state of the catalog in which the rules compile and every captured table has its trigger.
 CREATE TABLE IF NOT EXISTS slicerelay.catalog_state (

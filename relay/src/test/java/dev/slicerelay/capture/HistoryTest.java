@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Crashes, restores and failovers of the source. */
@@ -104,6 +106,61 @@ class HistoryTest {
                 server.restart();
                 insertItem(database, feed, 4);
                 assertThat(feed.sink.getHistory().supersedesPosition(lost)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void acceptanceUnderFastClockSupersedesNoLaterEpoch(@TempDir Path directory) throws SQLException {
+        try (PostgresServer server = PostgresServer.start()) {
+            Database database = createSource(server);
+            try (TestFeed feed = TestFeed.start(database)) {
+                new Installer(feed.source).acceptHistory();
+                copyWhileStopped(server, server.getDataDirectory(), directory.resolve("backup"));
+                Position lost = insertItem(database, feed, 1);
+                copyWhileStopped(server, directory.resolve("backup"), server.getDataDirectory());
+                insertItem(database, feed, 2);
+
+                // As if the corrected clock had reached the acceptance between the lost position and the restore.
+                database.execute("UPDATE slicerelay.installation SET history_accepted_at = pg_postmaster_start_time()");
+
+                assertThat(Installation.readHistory(feed.source).supersedesPosition(lost))
+                        .isFalse();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptanceOutlastsRestartAndJournalRepair(boolean losesAcceptance, @TempDir Path directory)
+            throws SQLException {
+        try (PostgresServer server = PostgresServer.start()) {
+            Database database = createSource(server);
+            try (TestFeed feed = TestFeed.start(database)) {
+                copyWhileStopped(server, server.getDataDirectory(), directory.resolve("backup"));
+                insertItem(database, feed, 1);
+                if (losesAcceptance) {
+                    new Installer(feed.source).acceptHistory();
+                }
+                Position lost = insertItem(database, feed, 2);
+                copyWhileStopped(server, directory.resolve("backup"), server.getDataDirectory());
+                insertItem(database, feed, 3);
+                assertThat(Installation.readHistory(feed.source).supersedesPosition(lost))
+                        .isFalse();
+                new Installer(feed.source).acceptHistory();
+                insertItem(database, feed, 4);
+
+                database.execute("TRUNCATE slicerelay.journal_0");
+                insertItem(database, feed, 5);
+                assertThat(Installation.readHistory(feed.source).supersedesPosition(lost))
+                        .isTrue();
+                server.restart();
+                insertItem(database, feed, 6);
+
+                // An office reports the current acceptance once a relay has welcomed it.
+                History history = Installation.readHistory(feed.source);
+                assertThat(history.supersedesPosition(lost, history.acceptedMicros()))
+                        .isTrue();
             }
         }
     }

@@ -129,28 +129,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    void keyDroppedBesideUnrelatedRestoreStopsDeliveries() throws SQLException {
-        fixture.allowWarning("Capture is blocked");
-        source.execute("ALTER TABLE price ADD staging_id int CONSTRAINT staged REFERENCES staging");
-        Database office = startOffice(DatabaseKind.SQLITE, relay.getAddress()).getDatabase();
-        try (Connection restore = source.connect()) {
-            Queries.execute(restore, "SET application_name = 'pg_restore'");
-            source.execute("ALTER TABLE price DROP CONSTRAINT staged; DELETE FROM price");
-            Polling.waitUntil(
-                    "the relay reports a restore or delivers the change",
-                    TIMEOUT,
-                    () -> relay.readLog().contains("a restore has begun")
-                            || office.queryLong("SELECT count(*) FROM price") == 0);
-        }
-
-        int exitStatus = cluster.runHelperCommand("wait", "--timeout", "60s").exitStatus();
-
-        KnownIssue.expectFailure(
-                "A foreign key that is dropped beside pg_restore",
-                () -> assertThat(exitStatus).isZero());
-    }
-
-    @Test
     void untranslatableRowStaysParkedWithoutItsColumn() {
         PostgresServer server = PostgresServer.getShared();
         server.getDatabase("postgres").execute("CREATE DATABASE dropped_ascii TEMPLATE template0 ENCODING SQL_ASCII");

@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.Database;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,5 +20,12 @@ final class OptionalPrograms {
                 .map(Path::toString)
                 .findFirst()
                 .orElseGet(() -> Assumptions.abort(name + " is not installed"));
+    }
+
+    /** Runs the PostgreSQL client program {@code name} against {@code database}. */
+    static CommandResult runClientProgram(Database database, String name, String... arguments) {
+        Stream<String> command =
+                Stream.of(findProgram(name), "--dbname=" + database.jdbcUrl().substring("jdbc:".length()));
+        return CommandResult.run(Stream.concat(command, Stream.of(arguments)).toList());
     }
 }

@@ -32,10 +32,13 @@ record OwnedSource(PostgresServer server, String name) {
                 .toList());
     }
 
-    static CommandResult runWithRules(Database access, String command) {
+    static CommandResult runWithRules(Database access, String... arguments) {
         try (TemporaryDirectory directory = TemporaryDirectory.create("rules")) {
             Path rulesFile = FileTrees.writeText(directory.path().resolve("rules.yaml"), RULES);
-            return runCommand(access, command, "--rules", rulesFile.toString());
+            return runCommand(
+                    access,
+                    Stream.concat(Stream.of(arguments), Stream.of("--rules", rulesFile.toString()))
+                            .toArray(String[]::new));
         }
     }
 

@@ -12,9 +12,7 @@ import dev.slicerelay.testkit.RelayProcess;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -79,6 +77,7 @@ final class PendingChangeGuardTest {
 
         fixture.commitSql(CONVERT_VALUES);
         assertWaitTimesOut("2s");
+        awaitStatusText("deliveries wait for the switch");
         assertThat(office.queryRows("SELECT label FROM received_list")).isEmpty();
         relay.restart();
         assertWaitTimesOut("5s");
@@ -127,12 +126,17 @@ final class PendingChangeGuardTest {
     void resumeWaitsForWithdrawalOfRules() {
         cluster.runHelperCommand("pause", "--all").requireSuccess();
         fixture.installRules(RULES + "  - {table: price_list, all_offices: true}\n");
+        Polling.waitUntil(
+                "the rules are active",
+                ClusterFixture.TIMEOUT,
+                () -> source.queryRows("TABLE slicerelay.pending_definition").isEmpty());
         ActivationTest.suppressActivation(source);
         fixture.installRules(RULES);
 
         String output = cluster.runHelperCommand("resume", "--all").requireSuccess();
         fixture.commitSql("UPDATE customer SET name = 'Eve'");
         assertWaitTimesOut("3s");
+        awaitStatusText("1 of the resumed offices");
         source.execute("DROP FUNCTION skip_update CASCADE");
 
         fixture.awaitExactSlices();
@@ -210,12 +214,7 @@ final class PendingChangeGuardTest {
         try (Connection _ = fixture.beginTransaction("LOCK TABLE account IN ACCESS SHARE MODE")) {
             script = CompletableFuture.runAsync(
                     () -> source.execute("ALTER TABLE account DROP CONSTRAINT account_parent_id_fkey"));
-            Polling.waitUntil(
-                    "the script waits",
-                    ClusterFixture.TIMEOUT,
-                    () -> source.queryLong(
-                                    "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE datname = current_database() AND NOT granted")
-                            > 0);
+            awaitLockWaiter();
             fixture.commitSql(DROP_KEY);
             assertWaitTimesOut("6s");
             assertThat(office.queryRows("SELECT label FROM price_list")).containsExactly("own");
@@ -223,6 +222,29 @@ final class PendingChangeGuardTest {
         script.join();
 
         fixture.awaitExactSlices();
+    }
+
+    @Test
+    void droppedKeyWaitsForNoOtherStatement() throws SQLException {
+        CompletableFuture<Void> truncation;
+        try (Connection _ = fixture.beginTransaction("LOCK TABLE account IN ACCESS SHARE MODE")) {
+            truncation = CompletableFuture.runAsync(() -> source.execute("TRUNCATE account"));
+            awaitLockWaiter();
+
+            fixture.commitSql(DROP_KEY);
+
+            fixture.awaitExactSlices();
+        }
+        truncation.join();
+    }
+
+    @Test
+    void keyDroppedBesideIdleRestoreIsDelivered() throws SQLException {
+        try (Connection _ = fixture.beginTransaction("SET application_name = 'pg_restore'")) {
+            fixture.commitSql(DROP_KEY + "UPDATE customer SET name = 'Eve'");
+
+            fixture.awaitExactSlices();
+        }
     }
 
     @Test
@@ -236,6 +258,22 @@ final class PendingChangeGuardTest {
         fixture.awaitExactSlices();
     }
 
+    private void awaitLockWaiter() {
+        Polling.waitUntil(
+                "a statement waits for a lock",
+                ClusterFixture.TIMEOUT,
+                () -> source.queryLong(
+                                "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE datname = current_database() AND NOT granted")
+                        > 0);
+    }
+
+    private void awaitStatusText(String expected) {
+        Polling.waitUntil(
+                "status reports: " + expected,
+                ClusterFixture.TIMEOUT,
+                () -> cluster.runHelperCommand("status").stdout().contains(expected));
+    }
+
     private void assertWaitTimesOut(String timeout) {
         assertThat(cluster.runHelperCommand("wait", "--office", "1", "--timeout", timeout)
                         .exitStatus())
@@ -243,10 +281,6 @@ final class PendingChangeGuardTest {
     }
 
     private CommandResult runProgram(String name, String... arguments) {
-        List<String> command = List.of(
-                OptionalPrograms.findProgram(name),
-                "--dbname=" + source.jdbcUrl().substring("jdbc:".length()));
-        return CommandResult.run(
-                Stream.concat(command.stream(), Stream.of(arguments)).toList());
+        return OptionalPrograms.runClientProgram(source, name, arguments);
     }
 }

@@ -99,6 +99,12 @@ final class RestoreFixture implements AfterEachCallback {
                         > 0);
     }
 
+    void restartSourceAndRelay() {
+        getRelay().stop();
+        server.restart();
+        startRelay();
+    }
+
     void acceptHistory() {
         base.getCluster().runHelperCommand("accept-history").requireSuccess();
     }

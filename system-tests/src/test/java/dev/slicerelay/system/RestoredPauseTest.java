@@ -65,6 +65,27 @@ class RestoredPauseTest {
         assertOnlyOtherOfficeContinues(paused, other);
     }
 
+    @Test
+    void acceptanceOutlastsRestartBeforePausedOfficeIsReconciled() {
+        fixture.startCluster(DatabaseKind.SQLITE, RULES);
+        fixture.createBackup(BackupKind.PHYSICAL);
+        source.execute("INSERT INTO customer VALUES (9, 1, 'lost')");
+        base.awaitExactSlices();
+        fixture.restoreBackup(BackupKind.PHYSICAL);
+        runCommand("pause", "--office", "1");
+        fixture.acceptHistory();
+        fixture.startRelay();
+        Polling.waitUntil(
+                "the office is connected",
+                ClusterFixture.TIMEOUT,
+                () -> base.readJson("status").at("/offices/0/connected").asBoolean());
+
+        fixture.restartSourceAndRelay();
+        runCommand("resume", "--all");
+
+        base.awaitExactSlices();
+    }
+
     private void assertOnlyOtherOfficeContinues(OfficeProcess paused, OfficeProcess other) {
         source.execute("UPDATE customer SET name = 'restored'");
         base.awaitExactSlices(List.of(other));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -95,15 +94,9 @@ class SplitBrainTest {
         formerRelay.stop();
         promotedRelay.start();
         office.start();
-        Polling.waitUntil(
-                "the office is rejected or reconciled",
-                ClusterFixture.TIMEOUT,
-                () -> office.readLog().contains("FOREIGN_HISTORY")
-                        || !readNames(office, "customer").contains("after acceptance"));
 
-        KnownIssue.expectFailure(
-                "A restarted office of a restarted former primary needs a second accept-history",
-                () -> assertThat(readNames(office, "customer")).doesNotContain("after acceptance"));
+        fixture.awaitExactSlices();
+        assertThat(readNames(office, "customer")).doesNotContain("after acceptance");
     }
 
     private void renameAtFormerPrimary(OfficeProcess office, String name) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +97,39 @@ class UpgradeTest {
         }
     }
 
+    @Test
+    void dryRunListsRowsLostByDumpOfFirstRelease(@TempDir Path directory) throws IOException {
+        Launcher release = new Launcher(buildRelease("0a2237c"));
+        OwnedSource owned = OwnedSource.create(PostgresServer.getShared());
+        Database source = owned.getOwnerAccess();
+        Path rulesFile = Files.writeString(directory.resolve("rules.yaml"), OwnedSource.RULES);
+        Path dumpFile = directory.resolve("source.dump");
+        release.runCommand(List.of("init", "--source", source.jdbcUrl(), "--rules", rulesFile.toString()))
+                .requireSuccess();
+        OptionalPrograms.runClientProgram(source, "pg_dump", "--format=custom", "--file=" + dumpFile)
+                .requireSuccess();
+        try (LocalCluster cluster = new ClusterFixture(source).getCluster()) {
+            cluster.installRules(OwnedSource.RULES);
+            source.execute("INSERT INTO customer VALUES (9, 1, 'lost')");
+            NodeProcess relay = cluster.startRelay();
+            cluster.waitForOffices(List.of(cluster.startOffice("1", DatabaseKind.SQLITE)));
+            relay.stop();
+            source.execute("DROP TABLE branch, customer; DROP SCHEMA slicerelay CASCADE");
+            OptionalPrograms.runClientProgram(source, "pg_restore", dumpFile.toString())
+                    .requireSuccess();
+
+            assertThat(owned.runInit().stderr()).contains("slicerelay accept-history");
+            relay.start();
+
+            Awaitility.await()
+                    .atMost(ClusterFixture.TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(cluster.runHelperCommand("accept-history", "--dry-run", "--office", "1")
+                                            .stdout())
+                                    .containsIgnoringWhitespaces("customer 9 extra"));
+        }
+    }
+
     private static void awaitRefusal(LocalCluster cluster) {
         List<OfficeProcess> offices = cluster.getOffices();
         Awaitility.await()
@@ -167,7 +201,7 @@ class UpgradeTest {
     }
 
     /** Returns the release's launcher, or skips the test if the checkout lacks its history. */
-    private static Path buildRelease(String commit) throws IOException {
+    private static synchronized Path buildRelease(String commit) throws IOException {
         CommandResult checkout =
                 CommandResult.run(List.of("sh", "-c", "git cat-file -e $0 && git rev-parse --show-toplevel", commit));
         Assumptions.assumeTrue(checkout.exitStatus() == 0, "git cannot read commit " + commit);

@@ -9,7 +9,8 @@ WITH latest AS (
             FROM slicerelay.catalog_state WHERE first_horizon = h.catalog_state)
         THEN slicerelay.has_records(snapshot, pg_current_snapshot()) END
 ), new_epoch AS (
-    INSERT INTO slicerelay.epoch (first_horizon, origin) SELECT number + 1, slicerelay.get_origin() FROM latest
+    INSERT INTO slicerelay.epoch (id, follows_clock_reset, first_horizon, origin)
+    SELECT id, follows_clock_reset, number + 1, slicerelay.get_origin() FROM latest, slicerelay.generate_epoch()
     RETURNING id, first_horizon
 ), new_horizon AS (
     INSERT INTO slicerelay.horizon (number, epoch, catalog_state) SELECT first_horizon, id, catalog_state FROM new_epoch, latest

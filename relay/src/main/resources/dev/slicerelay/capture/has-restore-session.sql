@@ -1,1 +1,0 @@
-SELECT EXISTS (SELECT FROM slicerelay.installation WHERE restore_seen_at_state = (SELECT max(first_horizon) FROM slicerelay.catalog_state))

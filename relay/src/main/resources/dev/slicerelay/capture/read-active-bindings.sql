@@ -1,0 +1,1 @@
+SELECT coalesce(active_bindings, bindings) FROM slicerelay.installation
