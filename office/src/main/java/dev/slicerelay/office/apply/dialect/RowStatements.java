@@ -99,6 +99,11 @@ public interface RowStatements {
 
     int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException;
 
+    /** Returns whether {@link #runWithoutChecks} runs its action. */
+    default boolean canIgnoreChecks() {
+        return false;
+    }
+
     /** Runs {@code action} with CHECK constraints suspended, or does nothing if the database cannot suspend them. */
     default void runWithoutChecks(SqlAction action) throws SQLException {}
 

@@ -12,8 +12,9 @@ import java.util.List;
 /**
  * Triggers that fail a write of the office's session if the action of a foreign key has changed a row.
  *
- * <p>The triggers of one row fire in the order of their names, and those of foreign keys start with {@code RI_}. One guard sorts
- * just before them and one just after, so that what local triggers write is outside the pair. See journal/bug-cascading-delivery.md.
+ * <p>The triggers of one row fire in the order of their names, and that of an action is {@code RI_ConstraintTrigger_a_} and a number.
+ * The guards have {@code 0} and {@code z} after that prefix, so that what local triggers write is outside the pair. See
+ * journal/bug-cascading-delivery.md.
  */
 final class PostgresActionGuard {
     private static final String MISSING_GUARDS = SqlText.loadResource("postgres/missing-action-guards");

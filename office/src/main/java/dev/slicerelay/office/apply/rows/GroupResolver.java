@@ -57,6 +57,8 @@ final class GroupResolver {
     private final BitSet failedIds = new BitSet();
     /** The changes whose rows the current attempt has given temporary values. */
     private final BitSet displacedIds = new BitSet();
+    /** Those of {@link #displacedIds} whose temporary values were accepted. The children of their old values are no longer theirs. */
+    private final BitSet releasedIds = new BitSet();
 
     @FunctionalInterface
     private interface BatchAction {
@@ -129,7 +131,9 @@ final class GroupResolver {
         writtenIds.clear();
         failedIds.clear();
         displacedIds.clear();
+        releasedIds.clear();
         writeRemaining();
+        retainNewParents();
         writeReferenceCycles();
         if (!failedIds.isEmpty()) {
             displaceConflictingRows();
@@ -163,6 +167,23 @@ final class GroupResolver {
 
     private BitSet getUpdateIds(BoundTable table) {
         return updateIdsByTable.computeIfAbsent(table, _ -> new BitSet());
+    }
+
+    /** Retains each failed update whose old values have got a child since, which a temporary value would cascade to. */
+    private void retainNewParents() throws SQLException {
+        for (BoundTable table : tables) {
+            if (table.getChildLinks().stream()
+                    .allMatch(link -> link.defersUpdate() || link.successorLookup() == null)) {
+                continue;
+            }
+            pending.forEachActive(failedIds.stream().filter(getUpdateIds(table)::get), changes -> {
+                changes.forEach(change -> change.pendingCause = null);
+                checker.checkChildren(table, changes, Timing.BEFORE_GROUP_WRITE);
+                for (Change change : Change.selectMatching(changes, change -> change.pendingCause != null)) {
+                    pending.putChange(change, Phase.ACTIVE);
+                }
+            });
+        }
     }
 
     private void writeReferenceCycles() throws SQLException {
@@ -206,7 +227,10 @@ final class GroupResolver {
     }
 
     private void writeBatch(BoundTable table, List<Change> changes) throws SQLException {
-        checker.checkChildren(table, changes, Timing.BEFORE_GROUP_WRITE);
+        checker.checkChildren(
+                table,
+                Change.selectMatching(changes, change -> !releasedIds.get(change.id)),
+                Timing.BEFORE_GROUP_WRITE);
         writer.writeChanges(table, changes);
         List<Change> refused = new ArrayList<>();
         for (Change change : changes) {
@@ -245,7 +269,8 @@ final class GroupResolver {
                                 && change.storedImage != null
                                 && change.getPendingCause().state() == State.PARKED);
                 conflicting.forEach(change -> displacedIds.set(change.id));
-                temporaryValues.writeTemporaryValues(conflicting);
+                conflicting.forEach(change -> releasedIds.set(change.id));
+                temporaryValues.writeTemporaryValues(conflicting).forEach(change -> releasedIds.clear(change.id));
             });
         }
     }

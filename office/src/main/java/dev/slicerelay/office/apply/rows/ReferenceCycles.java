@@ -10,17 +10,24 @@ import dev.slicerelay.office.apply.catalog.Reference;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the failed changes of a group that wait only for each other, under foreign keys that cannot be deferred: a row that
- * references itself, rows that leave together, or a referenced value that changes with its children. One instance makes one pass.
+ * references itself, rows that leave together, or a referenced value that changes with its children. {@link ReferenceTransfer}
+ * writes the cycles that one joint write cannot. One instance makes one pass.
  */
 final class ReferenceCycles {
     private static final int MAX_PART_CYCLE_COUNT = 4096;
@@ -38,6 +45,10 @@ final class ReferenceCycles {
     private final BitSet referencedIds = new BitSet();
     /** The changes whose rows have a child that stays. */
     private final BitSet retainedIds = new BitSet();
+    /** The changes that take over a referenced value from each update. */
+    private final Map<Integer, List<Integer>> successorIdsByUpdateId = new HashMap<>();
+    /** An order in which a change follows those that release its unique values. */
+    private final Map<Integer, Integer> writeRanksById = new HashMap<>();
 
     private final BitSet writtenIds = new BitSet();
 
@@ -64,17 +75,33 @@ final class ReferenceCycles {
             }
         });
         ChangeGraph graph = new ChangeGraph(LongStream.concat(edges.build(), uniqueValues.streamEdges()));
+        new ChangeGraph(uniqueValues.streamEdges())
+                .streamIds()
+                .forEach(id -> writeRanksById.put(id, writeRanksById.size()));
         BitSet waitingIds = graph.findWaiters(retainedIds::get);
         List<int[]> cycles = graph.listComponents(1).stream()
                 .filter(component -> !waitingIds.get(component[0]) && needsJointWrite(graph, component))
                 .toList();
+        writeParts(graph, cycles, this::writeTogether);
+        for (boolean deletesRows : List.of(false, true)) {
+            if (writtenIds.isEmpty()) {
+                writeParts(
+                        graph,
+                        cycles.stream().filter(cycle -> cycle.length > 1).toList(),
+                        new ReferenceTransfer(statements, schema, writer, uniqueValues, deletesRows)::writeChanges);
+            }
+        }
+        return writtenIds;
+    }
+
+    private void writeParts(ChangeGraph graph, List<int[]> cycles, SqlConsumer<List<Change>> write)
+            throws SQLException {
         for (int start = 0; start < cycles.size(); start += MAX_PART_CYCLE_COUNT) {
             writer.isolateRefusals(
                     cycles.subList(start, Math.min(start + MAX_PART_CYCLE_COUNT, cycles.size())),
-                    part -> writePart(graph, part),
+                    part -> writePart(graph, part, write),
                     (_, _) -> {});
         }
-        return writtenIds;
     }
 
     /** In one statement, a chain of any length is written too. Otherwise each of its links would cost an attempt at all the others. */
@@ -86,7 +113,7 @@ final class ReferenceCycles {
         return statements.writesTogetherInOneStatement() && (referenceIds.get(firstId) || referencedIds.get(firstId));
     }
 
-    private void writePart(ChangeGraph graph, List<int[]> cycles) throws SQLException {
+    private void writePart(ChangeGraph graph, List<int[]> cycles, SqlConsumer<List<Change>> write) throws SQLException {
         int[] ids = cycles.stream().flatMapToInt(Arrays::stream).sorted().toArray();
         if (!Arrays.stream(ids)
                 .flatMap(graph::streamBlockerIds)
@@ -95,13 +122,44 @@ final class ReferenceCycles {
         }
         List<Change> changes = new ArrayList<>();
         pending.forEachActive(Arrays.stream(ids), changes::addAll);
-        writer.writeTogether(schema, changes);
+        changes.sort(Comparator.comparingInt(change -> writeRanksById.getOrDefault(change.id, 0)));
+        write.accept(changes);
         Arrays.stream(ids).forEach(writtenIds::set);
+    }
+
+    private void writeTogether(List<Change> changes) throws SQLException {
+        Set<Integer> ids = changes.stream().map(Change::getId).collect(Collectors.toSet());
+        if (ids.stream()
+                .flatMap(id -> successorIdsByUpdateId.getOrDefault(id, List.of()).stream())
+                .anyMatch(ids::contains)) {
+            throw new RejectedWriteException(
+                    "the action of an update would reach the children of the row that takes its value");
+        }
+        writer.writeTogether(schema, changes);
+    }
+
+    private void addSuccessors(BoundTable table, Change update) throws SQLException {
+        for (ChildLink link : table.getChildLinks()) {
+            Reference reference = link.reference();
+            if (reference != null && !link.defersUpdate() && ReferenceChecker.releasesValues(table, link, update)) {
+                byte[] value = reference.encodeParent(update.getStoredImage());
+                for (int id : value == null ? List.<Integer>of() : pending.listActiveProviders(value)) {
+                    if (id != update.id) {
+                        successorIdsByUpdateId
+                                .computeIfAbsent(update.id, _ -> new ArrayList<>())
+                                .add(id);
+                    }
+                }
+            }
+        }
     }
 
     private void addEdges(BoundTable table, List<Change> changes) throws SQLException {
         for (Change change : changes) {
             uniqueValues.addChange(table, change);
+            if (!change.isDelete() && change.storedImage != null) {
+                addSuccessors(table, change);
+            }
             for (ParentLink link : change.isDelete() ? List.<ParentLink>of() : table.getParentLinks()) {
                 Reference reference = link.reference();
                 if (reference != null) {

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * Frees a row's unique values by updating it to values that no other row has or acquires. One instance serves one table.
  */
 final class TemporaryValues {
-    private static final int MAX_ATTEMPT_COUNT = 16;
+    static final int MAX_ATTEMPT_COUNT = 16;
     private static final int PART_ROW_COUNT = 64;
     private static final int FIRST_IDEOGRAPH = 0x4E00;
     private static final int IDEOGRAPH_COUNT = 20_000;
@@ -42,8 +42,8 @@ final class TemporaryValues {
         this.uniqueValues = uniqueValues;
     }
 
-    /** Tries NULL, and then random values, until the local constraints accept one for each of {@code updates}. */
-    void writeTemporaryValues(List<Change> updates) throws SQLException {
+    /** Tries NULL, and then random values, until the local constraints accept one for each of {@code updates}. Returns the others. */
+    List<Change> writeTemporaryValues(List<Change> updates) throws SQLException {
         List<Change> refused = new ArrayList<>();
         for (int start = 0; start < updates.size(); start += PART_ROW_COUNT) {
             List<Change> part =
@@ -59,6 +59,7 @@ final class TemporaryValues {
         if (!refused.isEmpty()) {
             statements.runWithoutChecks(() -> writeAttempts(refused, 0));
         }
+        return refused;
     }
 
     /** Removes the updates that get a temporary value from {@code remaining}. Returns the first successful attempt, or -1. */
@@ -87,15 +88,7 @@ final class TemporaryValues {
         List<Column> columns = table.getTable().columns();
         BitSet changed = update.findChangedColumns(table);
         table.getTable().keyColumns().forEach(changed::clear);
-        BitSet indexed = new BitSet();
-        changed.stream()
-                .filter(column -> local.indexes().stream()
-                        .anyMatch(index -> index.unique()
-                                && local.findIndex(
-                                                index.columns(),
-                                                columns.get(column).name())
-                                        >= 0))
-                .forEach(indexed::set);
+        BitSet indexed = selectUniqueColumns(table, changed);
         // The conflict may be in an expression index or an exclusion constraint, whose columns are unknown.
         BitSet replaced = indexed.isEmpty() ? changed : indexed;
         RandomGenerator random = new SplittableRandom(Hashing.addLong(Hashing.hashBytes(update.getImage()), attempt));
@@ -117,6 +110,40 @@ final class TemporaryValues {
         temporary.id = update.id;
         temporary.storedImage = update.storedImage;
         return temporary;
+    }
+
+    /** Returns those of the {@code changed} columns that a unique index has. */
+    static BitSet selectUniqueColumns(BoundTable table, BitSet changed) {
+        LocalTable local = table.getLocal();
+        List<Column> columns = table.getTable().columns();
+        BitSet indexed = new BitSet();
+        changed.stream()
+                .filter(column -> local.indexes().stream()
+                        .anyMatch(index -> index.unique()
+                                && local.findIndex(
+                                                index.columns(),
+                                                columns.get(column).name())
+                                        >= 0))
+                .forEach(indexed::set);
+        return indexed;
+    }
+
+    /** Returns {@code storedImage} with other values in {@code columns}. One attempt moves all numbers equally, so they stay distinct. */
+    static byte[] replaceValues(BoundTable table, byte[] storedImage, List<Integer> columns, int attempt) {
+        Row stored = table.parseImage(storedImage);
+        RandomGenerator random = new SplittableRandom(Hashing.addLong(Hashing.hashBytes(storedImage), attempt));
+        RowWriter image = new RowWriter(stored.getColumnCount());
+        for (int index = 0; index < stored.getColumnCount(); index++) {
+            Column column = table.getTable().columns().get(index);
+            if (!columns.contains(index) || stored.isNull(index)) {
+                image.addValue(stored, index);
+            } else if (column.kind().isLong()) {
+                image.addLong(generateLong(column, stored.getLong(index), attempt, new SplittableRandom(attempt)));
+            } else {
+                image.addString(generateText(stored.getString(index), attempt, random));
+            }
+        }
+        return image.finishRow();
     }
 
     /** Starts far from {@code stored}, where no row is likely to move to, and comes closer to satisfy range checks. */

@@ -52,6 +52,7 @@ final class SqliteRowStatements implements RowStatements {
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private Function<BoundTable, List<LocalCatalog.LocalForeignKey>> localActionKeys = _ -> List.of();
     private boolean alwaysAborting;
+    private boolean ignoringChecks;
     private boolean hasGuards;
     private boolean hasLargeCache;
     private @Nullable PreparedGroup lastGroup;
@@ -126,6 +127,10 @@ final class SqliteRowStatements implements RowStatements {
         }
     }
 
+    ForeignKeyActions getLocalKeys() {
+        return localKeys;
+    }
+
     /** Must precede the commit. */
     void dropGuards() throws SQLException {
         localKeys.dropTriggers();
@@ -158,12 +163,20 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public boolean canIgnoreChecks() {
+        return true;
+    }
+
+    @Override
     public void runWithoutChecks(SqlSession.SqlAction action) throws SQLException {
+        boolean wasIgnoringChecks = ignoringChecks;
         session.executeSql("PRAGMA ignore_check_constraints = ON");
+        ignoringChecks = true;
         try {
             action.run();
         } finally {
-            session.executeSql("PRAGMA ignore_check_constraints = OFF");
+            ignoringChecks = wasIgnoringChecks;
+            session.executeSql("PRAGMA ignore_check_constraints = " + wasIgnoringChecks);
         }
     }
 
@@ -178,12 +191,14 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int writeTogether(List<TableWrite> writes) throws SQLException {
-        for (LocalCatalog.LocalForeignKey key : actionGuard.getActionKeys()) {
-            if (writes.stream().anyMatch(write -> writesTable(write, key.parent()))) {
-                for (TableWrite write : writes) {
-                    if (writesTable(write, key.child())) {
-                        detachRows(write, key);
-                    }
+        // Children come first, because the column that detaches a row may be referenced too.
+        for (TableWrite child : writes.stream()
+                .sorted(Comparator.comparingInt(write -> -write.table().getIndex()))
+                .toList()) {
+            for (LocalCatalog.LocalForeignKey key : actionGuard.getActionKeys()) {
+                if (writesTable(child, key.child())
+                        && writes.stream().anyMatch(write -> writesTable(write, key.parent()))) {
+                    detachRows(child, key);
                 }
             }
         }

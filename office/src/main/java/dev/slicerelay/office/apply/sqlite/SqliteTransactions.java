@@ -121,6 +121,7 @@ final class SqliteTransactions extends Transactions {
             initialCounts.put(table, orphans.countOrphans(table));
         }
         return () -> {
+            rowStatements.getLocalKeys().checkReferences();
             for (Map.Entry<TableName, Long> initial : initialCounts.entrySet()) {
                 if (orphans.countOrphans(initial.getKey()) > initial.getValue()) {
                     throw RejectedWriteException.forOrphan(initial.getKey());
@@ -134,6 +135,7 @@ final class SqliteTransactions extends Transactions {
         if (maxOrphanCount.isPresent() && orphans.countAllOrphans() > maxOrphanCount.getAsLong()) {
             throw new RejectedWriteException("FOREIGN KEY constraint failed");
         }
+        rowStatements.getLocalKeys().checkReferences();
         rowStatements.dropGuards();
         rollbackTriggers.restoreTriggers();
         getLog().commitTransaction();
@@ -141,6 +143,7 @@ final class SqliteTransactions extends Transactions {
 
     @Override
     public void rollbackTransaction() throws SQLException {
+        rowStatements.getLocalKeys().clearState();
         if (log == null) {
             SqliteSessions.rollbackSession(session);
         } else {

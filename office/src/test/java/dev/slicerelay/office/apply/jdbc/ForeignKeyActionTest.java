@@ -179,6 +179,23 @@ class ForeignKeyActionTest extends OfficeTestBase {
         assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"QuoteChanged", "REFRESH", "RI_Cache", "RI_update", "RUN"})
+    void letsATriggerOfAnyNameUpdateALocalChild(String name) throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES);
+        deliverItems();
+        office.executeSql(
+                "CREATE TABLE note (item_id bigint REFERENCES item ON UPDATE CASCADE ON DELETE CASCADE, write_count int)",
+                "INSERT INTO note VALUES (2, 0)");
+        addTrigger("AFTER", "UPDATE OR DELETE", "UPDATE note SET write_count = write_count + 1");
+        office.executeSql("ALTER TRIGGER count_after ON item RENAME TO \"" + name + "\"");
+
+        office.deliverChanges("-item|1", "~item|2|B    |x");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT name, write_count FROM item, note")).containsExactly("x|2");
+    }
+
     @Test
     void commitsWhileAnUnrelatedTableChanges() throws SQLException {
         assumeTrue(engine == Engine.POSTGRES);

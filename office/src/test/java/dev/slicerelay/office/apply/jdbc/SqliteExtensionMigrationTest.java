@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -175,23 +174,6 @@ class SqliteExtensionMigrationTest {
 
         assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
         assertThat(office.listExceptions()).containsExactly("PARKED item|1");
-    }
-
-    @Test
-    void migrationParksRowWhoseTriggerNeedsADeferredKey() throws SQLException {
-        office.reconcileRows("kind|1", "item|1|1|null");
-        office.executeSql(
-                "CREATE TABLE cart (id int PRIMARY KEY)",
-                "CREATE TABLE line (cart_id int REFERENCES cart DEFERRABLE INITIALLY DEFERRED)",
-                "CREATE TRIGGER fill AFTER DELETE ON item BEGIN INSERT INTO line VALUES (1); INSERT INTO cart VALUES (1); END");
-
-        office.setSchema(TestSchemas.parseSchema(KIND, ITEM + "; name text"));
-        office.deliverChanges("-item|1");
-        var exceptions = office.listExceptions();
-
-        KnownIssue.expectFailure(
-                "A deferred local foreign key parks a row during a migration in SQLite",
-                () -> assertThat(exceptions).isEmpty());
     }
 
     @Test

@@ -10,7 +10,7 @@ BEGIN
     FOREACH table_id IN ARRAY table_ids LOOP
         row_counts := row_counts || (pg_stat_get_xact_tuples_updated(table_id) + pg_stat_get_xact_tuples_deleted(table_id));
     END LOOP;
-    IF starts_with(tg_name, 'Q') THEN
+    IF starts_with(tg_name, 'RI_ConstraintTrigger_a_0') THEN
         setting_name := set_config(setting_name, row_counts::text, true);
     ELSIF current_setting(setting_name) <> row_counts::text THEN
         RAISE restrict_violation USING MESSAGE = '%s in table ' || (

@@ -5,5 +5,5 @@ WHERE has_parameter_privilege('session_replication_role', 'SET')
     AND NOT EXISTS (SELECT FROM pg_class WHERE relhasrules AND relkind IN ('r', 'p'))
     AND NOT EXISTS (
         SELECT FROM pg_trigger t LEFT JOIN pg_constraint c ON c.oid = t.tgconstraint
-        WHERE t.tgname !~ '^.?_slicerelay_'
+        WHERE t.tgname !~ '^(.?|RI_ConstraintTrigger_a_.)_slicerelay_'
             AND (c.contype = 'f' AND c.convalidated AND starts_with(c.conname, '_slicerelay')) IS NOT TRUE)

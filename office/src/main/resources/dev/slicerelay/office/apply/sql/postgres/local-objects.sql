@@ -13,4 +13,4 @@ FROM pg_class t, LATERAL (
     UNION ALL SELECT 'dependent of the row type' FROM pg_type y, pg_depend
         WHERE y.oid = t.reltype AND refclassid = y.tableoid AND refobjid IN (y.oid, y.typarray) AND deptype = 'n'
 ) object(name)
-WHERE t.oid = CAST(? AS regclass) AND name !~ '^.?_slicerelay_'
+WHERE t.oid = CAST(? AS regclass) AND name !~ '^(.?|RI_ConstraintTrigger_a_.)_slicerelay_'

@@ -22,7 +22,7 @@ WITH RECURSIVE tree(root_id, id) AS (
 )
 SELECT format('CREATE OR REPLACE TRIGGER %I AFTER %s ON %s FOR EACH ROW WHEN (current_setting(%L, true) = %L)'
     ' EXECUTE FUNCTION _slicerelay_guard_actions(%L)', name, event, root_id::regclass, 'slicerelay.guarding', 'on', child_ids)
-FROM guard, unnest(ARRAY['Q_slicerelay_' || event, 'R_slicerelay_' || event]) name
+FROM guard, unnest(ARRAY['0', 'z']) sort_key, concat('RI_ConstraintTrigger_a_', sort_key, '_slicerelay_', event) name
 WHERE NOT EXISTS (
     SELECT FROM pg_trigger
     WHERE tgrelid = root_id AND tgname = name::name AND tgenabled IN ('O', 'A') AND tgargs = child_ids::bytea || '\x00'::bytea)

@@ -7,7 +7,7 @@ LATERAL (
         || '_slicerelay_guard'
     FROM pg_trigger
     WHERE tgrelid = ANY (relation || ARRAY(SELECT relid FROM pg_partition_tree(relation)))
-        AND tgtype & 19 = 19 AND tgname !~ '^.?_slicerelay_'
+        AND tgtype & 19 = 19 AND tgname !~ '^(.?|RI_ConstraintTrigger_a_.)_slicerelay_'
     UNION
     SELECT tgname::text FROM pg_trigger WHERE tgrelid = relation AND tgname ~ '^.?_slicerelay_guard$'
 ) guard (name)

@@ -1,7 +1,7 @@
 SELECT n.nspname, t.relname, '',
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND starts_with(conname, '_slicerelay_key')),
        EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (t.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(t.oid)))
-           AND NOT tgisinternal AND tgname !~ '^.?_slicerelay_'),
+           AND NOT tgisinternal AND tgname !~ '^(.?|RI_ConstraintTrigger_a_.)_slicerelay_'),
        t.relhasrules,
     coalesce((SELECT min(inhrelid::regclass::text) FROM pg_inherits WHERE inhparent = t.oid AND t.relkind = 'r'), ''),
        pn.nspname, p.relname,
