@@ -11,7 +11,11 @@ and each retry contained the invalid one again.
 constraints deferred to the end of that group. Failing sets of groups are split. Rejected: a trigger that names the failing row, which would cost one
 repetition of the delivery for each invalid row.
 
-**Limit.** A trigger can read any rows. A set that is valid only together, but has neither a reference nor an equal value in common, waits for the
-invalid row of its retry.
+A trigger can read any rows, so valid ones may have nothing in common. The remaining changes are therefore written all together, and the first
+whose check fails is omitted, until the others pass. The server does not name that row, but it runs checks in the order of the writes. So a check
+that always fails, placed between two writes, shows whether those before it have passed.
+
+**Limit.** That search is quadratic in the number of invalid rows, and stops after 16,384 writes in one transaction. Among hundreds of invalid rows,
+valid ones with no value in common still wait. It needs the `TEMPORARY` privilege.
 
 **Test.** `DeferredTriggerTest`.

@@ -39,8 +39,11 @@ public abstract class SchemaStatements {
     /** Returns whether DROP TABLE would silently remove or invalidate a local index, constraint, trigger or view. */
     public abstract boolean hasLocalObjects(TableName table) throws SQLException;
 
-    /** Returns whether an object that {@link #renameTable} can rename has {@code name}. */
+    /** Returns whether an object has {@code name} that keeps a new table from getting it. */
     public abstract boolean hasRelation(TableName name) throws SQLException;
+
+    /** Renames an object that {@link #hasRelation} has found, within its namespace. */
+    public abstract void renameRelation(TableName from, TableName to) throws SQLException;
 
     public abstract void renameTable(TableName from, TableName to) throws SQLException;
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The transactions and savepoints of one connection. Not thread-safe. */
 public abstract class Transactions {
+    public static final String DEFERRED_FAILURE = "_slicerelay_deferred_failure";
+
     protected final Dialect dialect;
     protected final SqlSession session;
 
@@ -62,6 +64,14 @@ public abstract class Transactions {
 
     /** Reverts {@link #makeLocalConstraintsImmediate}, whose next call checks the writes in between. */
     public void deferLocalConstraints() throws SQLException {}
+
+    /** Prepares {@link #queueDeferredFailure} for the rest of the transaction. Returns false if that is not available. */
+    public boolean prepareDeferredFailure() throws SQLException {
+        return false;
+    }
+
+    /** Queues a deferred check that runs after those of the earlier writes, and fails with {@link #DEFERRED_FAILURE} in its message. */
+    public void queueDeferredFailure() throws SQLException {}
 
     public abstract void commitTransaction() throws SQLException;
 

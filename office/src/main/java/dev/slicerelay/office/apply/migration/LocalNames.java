@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
@@ -46,11 +47,15 @@ final class LocalNames {
 
     /** Renames each local relation that has the name of a table of {@code schema}, unless one of {@code mappings} adopts it. */
     static void renameRelations(
-            Dialect dialect, LocalCatalog catalog, Schema stored, Schema schema, List<TableMapping> mappings)
+            Dialect dialect,
+            LocalCatalog catalog,
+            List<LocalTable> storedTables,
+            Schema schema,
+            List<TableMapping> mappings)
             throws SQLException {
         SchemaStatements statements = dialect.getSchemaStatements();
         Set<TableName> replicatedNames = new TreeSet<>(catalog.getTableOrder());
-        stored.tables().forEach(table -> replicatedNames.add(dialect.getTableName(table)));
+        storedTables.forEach(table -> replicatedNames.add(table.name()));
         mappings.forEach(mapping -> replicatedNames.add(mapping.local().name()));
         Set<TableName> newNames = new TreeSet<>(catalog.getTableOrder());
         for (Table table : schema.tables()) {
@@ -63,8 +68,10 @@ final class LocalNames {
                     return newNames.contains(other) || statements.hasRelation(other);
                 }));
                 LOG.warn(
-                        "Local table {} is renamed to {}, because a replicated table takes its name", name, unusedName);
-                statements.renameTable(name, unusedName);
+                        "Local object {} is renamed to {}, because a replicated table takes its name",
+                        name,
+                        unusedName);
+                statements.renameRelation(name, unusedName);
             }
         }
     }

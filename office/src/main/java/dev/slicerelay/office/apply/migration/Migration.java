@@ -131,6 +131,8 @@ public final class Migration {
         if (stored != null
                 && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
             new TableSetMigration(dialect, objects, reloads).migrateTables(catalog, stored, removals, mappings);
+        } else if (!createdTables.isEmpty()) {
+            LocalNames.renameRelations(dialect, catalog, List.of(), schema, mappings);
         }
         for (Map.Entry<Integer, TableMapping> entry : mappingsByTable.entrySet()) {
             TableMapping mapping = entry.getValue();

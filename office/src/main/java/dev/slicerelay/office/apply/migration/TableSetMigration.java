@@ -58,7 +58,7 @@ final class TableSetMigration {
         }
         reloads.emptyTables(stored);
         renameSavedValues(mappings);
-        LocalNames.renameRelations(dialect, catalog, stored, removals.getLocalSchema(), mappings);
+        LocalNames.renameRelations(dialect, catalog, storedTables, removals.getLocalSchema(), mappings);
         renameTables(mappings);
     }
 

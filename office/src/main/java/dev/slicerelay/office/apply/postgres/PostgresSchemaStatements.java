@@ -77,6 +77,25 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public boolean hasRelation(TableName name) throws SQLException {
+        // The server itself renames the array type of another type.
+        return hasClass(name)
+                || session.hasRows(
+                        "SELECT 1 FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE nspname = ? AND typname = ?"
+                                + " AND NOT EXISTS (SELECT FROM pg_type WHERE oid = t.typelem AND typarray = t.oid)",
+                        name.namespace(),
+                        name.name());
+    }
+
+    @Override
+    public void renameRelation(TableName from, TableName to) throws SQLException {
+        if (session.hasRows("SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relkind <> 'c'", from.toSql())) {
+            renameTable(from, to);
+        } else {
+            session.executeSql("ALTER TYPE " + from.toSql() + " RENAME TO " + SqlText.quoteName(to.name()));
+        }
+    }
+
+    private boolean hasClass(TableName name) throws SQLException {
         return session.hasRows(
                 "SELECT 1 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ? AND relname = ?",
                 name.namespace(),

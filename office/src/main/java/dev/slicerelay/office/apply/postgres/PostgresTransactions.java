@@ -103,6 +103,18 @@ final class PostgresTransactions extends Transactions {
     }
 
     @Override
+    public boolean prepareDeferredFailure() throws SQLException {
+        return runInSavepoint(() -> session.executeSql("CREATE TEMP TABLE IF NOT EXISTS " + DEFERRED_FAILURE
+                        + " (id integer UNIQUE DEFERRABLE INITIALLY DEFERRED) ON COMMIT DROP"))
+                == null;
+    }
+
+    @Override
+    public void queueDeferredFailure() throws SQLException {
+        session.executeSql("INSERT INTO pg_temp." + DEFERRED_FAILURE + " VALUES (1), (1)");
+    }
+
+    @Override
     public void commitTransaction() throws SQLException {
         rowStatements.endTransaction();
         session.getConnection().commit();

@@ -78,7 +78,12 @@ final class SqliteSchemaStatements extends SchemaStatements {
     @Override
     public boolean hasRelation(TableName name) throws SQLException {
         return session.hasRows(
-                "SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE", name.name());
+                "SELECT 1 FROM sqlite_schema WHERE type <> 'trigger' AND name = ? COLLATE NOCASE", name.name());
+    }
+
+    @Override
+    public void renameRelation(TableName from, TableName to) throws SQLException {
+        new RelationRename(dialect).renameRelation(from, to);
     }
 
     @Override

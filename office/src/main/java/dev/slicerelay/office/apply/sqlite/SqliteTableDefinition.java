@@ -225,6 +225,22 @@ public final class SqliteTableDefinition {
                 .orElse(null);
     }
 
+    /** Returns a stored CREATE {@code statement} with {@code name} after the first upper-case {@code keyword}. */
+    static String replaceObjectName(String statement, String keyword, String name) {
+        List<String> tokens = splitTokens(statement);
+        tokens.set(findKeyword(tokens, keyword) + 1, " " + SqlText.quoteName(name));
+        return String.join("", tokens);
+    }
+
+    /** Returns a stored CREATE TRIGGER {@code statement} with {@code timing} in place of its BEFORE or INSTEAD OF. */
+    static String replaceTriggerTiming(String statement, String timing) {
+        List<String> tokens = splitTokens(statement);
+        if (toKeyword(tokens.set(3, " " + timing)).equals("INSTEAD")) {
+            tokens.remove(4);
+        }
+        return String.join("", tokens);
+    }
+
     /** Returns the tokens without comments. */
     private static List<String> splitTokens(String sql) {
         List<String> tokens = new ArrayList<>();

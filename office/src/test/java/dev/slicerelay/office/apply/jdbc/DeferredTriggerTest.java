@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.stream.IntStream;
@@ -94,11 +93,16 @@ class DeferredTriggerTest {
         addConstraint("INSERT ON invoice", "EXISTS (SELECT FROM invoice WHERE id = -new.id)");
 
         office.deliverChanges("+invoice|1", "+invoice|-1", "+invoice|2");
+        assertThat(office.listExceptions()).containsExactly("PARKED invoice|2");
+
+        office.deliverChanges(IntStream.rangeClosed(-40, 40)
+                .filter(id -> Math.abs(id) > 2 && id != 30 && id != -7)
+                .mapToObj(id -> "+invoice|" + id)
+                .toList());
+        office.deliverChanges("+invoice|-2");
         office.retryExceptions();
 
-        KnownIssue.expectFailure(
-                "A deferred trigger can park valid rows that have no value in common",
-                () -> assertThat(office.listExceptions()).containsExactly("PARKED invoice|2"));
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED invoice|-30", "PARKED invoice|7");
     }
 
     private void addConstraint(String event, String condition) throws SQLException {
