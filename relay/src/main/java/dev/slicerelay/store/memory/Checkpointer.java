@@ -72,7 +72,7 @@ public final class Checkpointer implements AutoCloseable {
         List<PagedArray> arrays =
                 memories.stream().flatMap(memory -> memory.getArrays().stream()).toList();
         PageSnapshot pages =
-                new PageSnapshot(arrays, snapshot, Runtime.getRuntime().maxMemory() / 8);
+                new PageSnapshot(arrays, snapshot, Runtime.getRuntime().maxMemory() / 8, directory);
         snapshot = pages;
         isRunning = true;
         neededLogFiles = Stream.concat(syncedLogFiles.keySet().stream(), logFiles.keySet().stream())

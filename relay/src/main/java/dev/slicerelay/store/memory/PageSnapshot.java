@@ -3,10 +3,12 @@ package dev.slicerelay.store.memory;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * A copy-on-write snapshot of the modified pages. The writer thread creates it and continues; before it first changes a
  * page that the checkpoint thread has not yet taken, it queues a copy.
  *
- * <p>The writer never waits for the disk. If copies accumulate, it reduces them to {@link PageDelta deltas} after each batch,
- * which take a few bytes for each changed value. If even those exceed the memory limit, the checkpoint fails.
+ * <p>The writer never waits for the checkpoint. If copies accumulate, it reduces them to {@link PageDelta deltas} after each batch,
+ * which take a few bytes for each changed value. If even those exceed the memory limit, further copies go to a temporary file, which is
+ * never synced.
  */
 final class PageSnapshot {
     private static final long MAX_UNCOMPACTED_BYTES = 64 << 20;
@@ -34,10 +37,14 @@ final class PageSnapshot {
 
     private record PageCopy(int array, int page, byte[] bytes) {}
 
+    private record SpilledCopy(int array, int page, SpillBuffer.Handle handle) {}
+
     private final List<PagedArray> arrays;
     private final boolean[][] includedPages;
     private final boolean[][] pendingPages;
     private final Deque<PageCopy> copies = new ArrayDeque<>();
+    private final Deque<SpilledCopy> spilledCopies = new ArrayDeque<>();
+    private final SpillBuffer spillFile;
 
     /** By array and page, what turns a pending page into its version in this snapshot. */
     private final List<Int2ObjectOpenHashMap<byte[]>> deltas;
@@ -57,7 +64,8 @@ final class PageSnapshot {
     private volatile boolean isCommitted;
 
     /** Takes the pages that were modified since {@code previous}, and also its pages if its checkpoint did not commit. */
-    PageSnapshot(List<PagedArray> arrays, @Nullable PageSnapshot previous, long maxByteCount) {
+    PageSnapshot(List<PagedArray> arrays, @Nullable PageSnapshot previous, long maxByteCount, Path spillDirectory) {
+        spillFile = new SpillBuffer(spillDirectory, 0);
         this.arrays = arrays;
         this.maxByteCount = maxByteCount;
         deltas = arrays.stream().map(_ -> new Int2ObjectOpenHashMap<byte[]>(0)).toList();
@@ -92,10 +100,17 @@ final class PageSnapshot {
 
     private synchronized void preservePage(int array, int page) {
         if (cancellationReason == null && page < pendingPages[array].length && pendingPages[array][page]) {
-            copies.add(copyPage(array, page));
-            newCopyCount++;
-            if (getCopyBytes() + deltaBytes > maxByteCount) {
-                cancel("the store changed faster than the disk could save it, by more than " + maxByteCount + " bytes");
+            PageCopy copy = copyPage(array, page);
+            if (getCopyBytes() + deltaBytes + PagedArray.PAGE_BYTES <= maxByteCount) {
+                copies.add(copy);
+                newCopyCount++;
+                return;
+            }
+            try {
+                spilledCopies.add(new SpilledCopy(array, page, spillFile.writeBytes(copy.bytes())));
+            } catch (UncheckedIOException e) {
+                cancel("the store changed faster than the disk could save it, and the relay " + e.getMessage() + ": "
+                        + e.getCause());
             }
         }
     }
@@ -144,6 +159,10 @@ final class PageSnapshot {
         if (!copies.isEmpty()) {
             return copies.remove();
         }
+        if (!spilledCopies.isEmpty()) {
+            SpilledCopy spilled = spilledCopies.remove();
+            return new PageCopy(spilled.array(), spilled.page(), spillFile.readBytes(spilled.handle()));
+        }
         while (nextArray < pendingPages.length) {
             if (nextPage == pendingPages[nextArray].length) {
                 nextArray++;
@@ -167,6 +186,8 @@ final class PageSnapshot {
             arrayDeltas.clear();
             arrayDeltas.trim();
         }
+        spilledCopies.clear();
+        spillFile.close();
     }
 
     /** Durably writes the pages to frames that {@code previous} does not use, and returns the table of all pages. */

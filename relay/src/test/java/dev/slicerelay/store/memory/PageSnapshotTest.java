@@ -2,11 +2,10 @@ package dev.slicerelay.store.memory;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.testkit.KnownIssue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -43,7 +42,7 @@ class PageSnapshotTest {
 
     @Test
     void preservesFarMorePagesThanFitInItsMemory() throws IOException {
-        PageSnapshot first = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT);
+        PageSnapshot first = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT, directory);
         long[] firstWords = words.clone();
         for (int batch = 0; batch < 200; batch++) {
             random.ints(30, 0, WORD_COUNT).forEach(this::writeWord);
@@ -54,32 +53,40 @@ class PageSnapshotTest {
         first.markCommitted();
         assertThat(Arrays.mismatch(readWords(table), firstWords)).isNegative();
 
-        PageSnapshot second = new PageSnapshot(memory.getArrays(), first, MAX_BYTE_COUNT);
+        PageSnapshot second = new PageSnapshot(memory.getArrays(), first, MAX_BYTE_COUNT, directory);
         assertThat(Arrays.mismatch(readWords(second.writePages(directory.resolve("pages"), table)), words))
                 .isNegative();
     }
 
     @Test
-    void failsInsteadOfBlockingTheWriter() throws IOException {
-        PageSnapshot first = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT);
+    void failsInsteadOfBlockingTheWriterIfItCannotSpill() throws IOException {
+        PageSnapshot first =
+                new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT, Files.createFile(directory.resolve("file")));
         IntStream.range(0, WORD_COUNT / 2).forEach(this::writeWord);
         assertThatThrownBy(() -> first.writePages(directory.resolve("pages"), PageTable.EMPTY))
                 .hasMessageContaining("faster than");
 
-        PageSnapshot second = new PageSnapshot(memory.getArrays(), first, MAX_BYTE_COUNT);
+        PageSnapshot second = new PageSnapshot(memory.getArrays(), first, MAX_BYTE_COUNT, directory);
         assertThat(Arrays.mismatch(readWords(second.writePages(directory.resolve("pages"), PageTable.EMPTY)), words))
                 .isNegative();
     }
 
     @Test
-    void heavyWritesFailTheCheckpoint() {
-        PageSnapshot snapshot = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT);
+    void spillsCopiesThatExceedItsMemory() throws IOException {
+        long[] firstWords = words.clone();
+        PageSnapshot snapshot = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT, directory);
         IntStream.range(0, WORD_COUNT / 2).forEach(this::writeWord);
 
-        KnownIssue.expectFailure(
-                "A checkpoint on a slow disk",
-                () -> assertThatCode(() -> snapshot.writePages(directory.resolve("pages"), PageTable.EMPTY))
-                        .doesNotThrowAnyException());
+        snapshot.compactCopies();
+        random.ints(3000, 0, WORD_COUNT).forEach(this::writeWord);
+
+        PageTable table = snapshot.writePages(directory.resolve("pages"), PageTable.EMPTY);
+        snapshot.markCommitted();
+        snapshot.cancel();
+        assertThat(Arrays.mismatch(readWords(table), firstWords)).isNegative();
+        PageSnapshot second = new PageSnapshot(memory.getArrays(), snapshot, MAX_BYTE_COUNT, directory);
+        assertThat(Arrays.mismatch(readWords(second.writePages(directory.resolve("pages"), table)), words))
+                .isNegative();
     }
 
     private void writeWord(int index) {
