@@ -1,12 +1,17 @@
-# `max_removal_percent` does not count rows that a new foreign key holds
+# `max_removal_percent` did not count rows that a new foreign key holds
 
 **Found by** an independent tester of the operator's tools (a model). A `NOT VALID` foreign key whose parent row did not exist yet emptied a table at the
-office, under a limit of 20%. This is not fixed.
+office, under a limit of 20%.
 
 **Cause.** The rows stay in the slice, so the relay's plan has no deletes. The office removes and holds them inside its migration, and knows their number
 only then. The limit is enforced at the relay, before that.
 
-A fix needs the office to roll back and report the count, and the relay to tell it the limits and exemptions, which is a change of the protocol. It was not
-attempted. No data is lost: the rows are reported as held, and return with their local values when the parent arrives or the key is dropped.
+**Fix.** The relay has the slice, so it counts those rows and their descendants itself (`OrphanCounter`), and adds them to the deletes. Only a
+`NOT VALID` key can find such rows, so the delivery policy lists the tables that have one. A relay does not know the schema of an office that has just
+connected, so it subtracts the rows that such an office already holds, in whichever table.
 
-**Test.** `RemovalLimitTest.limitCountsRowsThatANewForeignKeyHolds`, which is expected to fail.
+Rejected: letting the office roll back and report the count, which needs a change of the protocol and would not protect earlier offices.
+
+**Cost.** If a table has a limit, a migration that may add such a key scans its two tables in each office's slice.
+
+**Test.** `RemovalLimitTest.limitCountsRowsThatANewForeignKeyHolds` and the test after it.

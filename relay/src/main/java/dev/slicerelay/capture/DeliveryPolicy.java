@@ -13,6 +13,7 @@ import java.util.Set;
  * @param allPaused applies to the offices without an entry in {@code offices}
  * @param maxRemovalPercents the {@code max_removal_percent} of each table that has one, by table id
  * @param droppedKeyParentIds the parent tables of the foreign keys that the active definition follows and the source has dropped
+ * @param unvalidatedTableNames the unqualified names of the tables with a {@code NOT VALID} foreign key, if any table has a limit
  * @param commands those that have led to the pauses
  */
 public record DeliveryPolicy(
@@ -20,11 +21,12 @@ public record DeliveryPolicy(
         Map<String, OfficePause> offices,
         Map<Long, Double> maxRemovalPercents,
         Set<Long> droppedKeyParentIds,
+        Set<String> unvalidatedTableNames,
         PauseCommands commands) {
     public static final DeliveryPolicy UNRESTRICTED =
-            new DeliveryPolicy(false, Map.of(), Map.of(), Set.of(), PauseCommands.NONE);
+            new DeliveryPolicy(false, Map.of(), Map.of(), Set.of(), Set.of(), PauseCommands.NONE);
     public static final DeliveryPolicy ALL_PAUSED =
-            new DeliveryPolicy(true, Map.of(), Map.of(), Set.of(), PauseCommands.NONE);
+            new DeliveryPolicy(true, Map.of(), Map.of(), Set.of(), Set.of(), PauseCommands.NONE);
 
     /** The {@link OfficePause#exemptHorizon} of an office that no removal has paused. */
     static final long NO_HORIZON = -1;
@@ -32,6 +34,7 @@ public record DeliveryPolicy(
     public DeliveryPolicy {
         // Absent from the states of source schema 4.
         droppedKeyParentIds = requireNonNullElse(droppedKeyParentIds, Set.of());
+        unvalidatedTableNames = requireNonNullElse(unvalidatedTableNames, Set.of());
         commands = requireNonNullElse(commands, PauseCommands.NONE);
     }
 
@@ -69,11 +72,16 @@ public record DeliveryPolicy(
         pauses.replaceAll(
                 (officeId, _) -> other.getPause(officeId).paused() ? other.getPause(officeId) : getPause(officeId));
         return new DeliveryPolicy(
-                allPaused || other.allPaused, Map.copyOf(pauses), maxRemovalPercents, droppedKeyParentIds, commands);
+                allPaused || other.allPaused,
+                Map.copyOf(pauses),
+                maxRemovalPercents,
+                droppedKeyParentIds,
+                unvalidatedTableNames,
+                commands);
     }
 
     DeliveryPolicy withDroppedKeyParentIds(Set<Long> tableIds) {
-        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds, commands);
+        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds, unvalidatedTableNames, commands);
     }
 
     public OfficePause getPause(String officeId) {

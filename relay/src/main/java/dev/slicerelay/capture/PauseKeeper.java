@@ -51,8 +51,8 @@ public final class PauseKeeper {
             } else {
                 offices.put(pause.officeId(), DeliveryPolicy.ALL_PAUSED.getPause(pause.officeId()));
             }
-            result = result.withPausesOf(
-                    new DeliveryPolicy(pause.officeId() == null, offices, Map.of(), Set.of(), PauseCommands.NONE));
+            result = result.withPausesOf(new DeliveryPolicy(
+                    pause.officeId() == null, offices, Map.of(), Set.of(), Set.of(), PauseCommands.NONE));
         }
         return result;
     }

@@ -9,6 +9,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,18 @@ public final class PauseStore {
                         new OfficePause(
                                 row.getBoolean(2), row.getLong(7), row.getLong(3), row.getLong(6), row.getString(4)),
                         row.getString(5)));
+        Map<Long, Double> limits = RemovalLimit.readPercents(rows.getFirst().bindings());
         return new DeliveryPolicy(
                 rows.getFirst().pause().paused(),
                 rows.stream().skip(1).collect(Collectors.toUnmodifiableMap(PolicyRow::officeId, PolicyRow::pause)),
-                RemovalLimit.readPercents(rows.getFirst().bindings()),
+                limits,
                 Set.of(),
+                limits.isEmpty()
+                        ? Set.of()
+                        : Set.copyOf(Sql.queryRows(
+                                connection,
+                                Sql.getResource(PauseStore.class, "read-unvalidated-tables.sql"),
+                                row -> row.getString(1))),
                 readCommands(connection));
     }
 

@@ -4,21 +4,26 @@ import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.DiscardedRows;
+import dev.slicerelay.protocol.OfficeReport;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
 /** Applies the relay's {@link DeliveryPolicy} to one session. */
 final class DeliveryGate {
     private final String officeId;
     private final Supplier<PolicyState> policyState;
+    private final Supplier<OfficeReport> latestReport;
     private final SessionObserver observer;
 
     /** False for a suspended token, whose session cannot pause the office that now has its id. */
@@ -30,17 +35,23 @@ final class DeliveryGate {
     /** The target of the last transfer whose removals were checked. A worker sets it. */
     private volatile Position checkedTarget = Position.NONE;
 
-    /** The net number of rows that a transfer removes from a table with a limit. {@code table} is -1 for a removed table. */
-    private record Removal(int table, String tableName, long rowCount, double maxPercent) {
+    /** The net number of rows that a transfer removes from a table with a limit. {@code table} is -1 for a removed table. {@code orphanCount} of these rows stay in the slice. */
+    private record Removal(int table, String tableName, long rowCount, long orphanCount, double maxPercent) {
         /** Returns how many rows must remain after a removal of {@code removedCount}. */
         long computeMinRemainingCount(long removedCount) {
             return (long) Math.ceil(removedCount * (100 - maxPercent) / maxPercent);
         }
     }
 
-    DeliveryGate(String officeId, Supplier<PolicyState> policyState, SessionObserver observer, boolean limitsRemovals) {
+    DeliveryGate(
+            String officeId,
+            Supplier<PolicyState> policyState,
+            Supplier<OfficeReport> latestReport,
+            SessionObserver observer,
+            boolean limitsRemovals) {
         this.officeId = officeId;
         this.policyState = policyState;
+        this.latestReport = latestReport;
         this.observer = observer;
         this.limitsRemovals = limitsRemovals;
     }
@@ -73,16 +84,17 @@ final class DeliveryGate {
     }
 
     /** Returns whether {@link #checkRemovals} must precede the next step of {@code transfer}. A stale one has no final target yet. */
-    boolean needsRemovalCheck(Transfer transfer) {
+    boolean needsRemovalCheck(Transfer transfer, SessionSchema schema) {
         return !transfer.isStale()
                 && !transfer.getTarget().equals(checkedTarget)
-                && !listRemovals(transfer).isEmpty();
+                && (!listRemovals(transfer, _ -> 0).isEmpty()
+                        || !listUnvalidatedKeys(transfer, schema).isEmpty());
     }
 
     /** Pauses the office if {@code transfer} exceeds a limit. It counts the remaining rows, so a worker calls it. */
-    void checkRemovals(Transfer transfer) {
-        for (Removal removal : listRemovals(transfer)) {
-            long minRemainingCount = removal.computeMinRemainingCount(removal.rowCount());
+    void checkRemovals(Transfer transfer, SessionSchema schema) {
+        for (Removal removal : listRemovals(transfer, countNewOrphans(transfer, schema))) {
+            long minRemainingCount = removal.computeMinRemainingCount(removal.rowCount()) + removal.orphanCount();
             long remainingCount =
                     removal.table() < 0 ? 0 : countRemainingRows(transfer, removal.table(), minRemainingCount);
             if (remainingCount < minRemainingCount && !isPermitted(transfer, removal, remainingCount)) {
@@ -91,7 +103,8 @@ final class DeliveryGate {
                         officeId,
                         transfer.getFrom(),
                         transfer.getTarget(),
-                        "a delivery would remove " + removal.rowCount() + " of " + (removal.rowCount() + remainingCount)
+                        "a delivery would remove " + removal.rowCount() + " of "
+                                + (removal.rowCount() + remainingCount - removal.orphanCount())
                                 + " rows from table " + removal.tableName()
                                 + ", which exceeds its max_removal_percent");
                 break;
@@ -147,7 +160,36 @@ final class DeliveryGate {
         return limitsRemovals ? policyState.get().policy().maxRemovalPercents() : Map.of();
     }
 
-    private List<Removal> listRemovals(Transfer transfer) {
+    /** Returns the foreign keys that {@code transfer} may add to the office, and that rows of the slice may violate. */
+    private List<ForeignKey> listUnvalidatedKeys(Transfer transfer, SessionSchema schema) {
+        if (!limitsRemovals || !schema.needsMigration() || transfer.getFrom().equals(Position.NONE)) {
+            return List.of();
+        }
+        Set<String> names = policyState.get().policy().unvalidatedTableNames();
+        return schema.schema().foreignKeys().stream()
+                .filter(key -> key.enforced()
+                        && names.contains(
+                                schema.schema().getTable(key.childTable()).name())
+                        && schema.mayAddForeignKey(key))
+                .toList();
+    }
+
+    /** Counts by table the rows of the slice that the office's migration removes and holds. */
+    private IntToLongFunction countNewOrphans(Transfer transfer, SessionSchema schema) {
+        List<ForeignKey> keys = listUnvalidatedKeys(transfer, schema);
+        if (keys.isEmpty()) {
+            return _ -> 0;
+        }
+        // An office whose schema is unknown may have these keys already.
+        long heldCount = schema.committedSchema() == null ? latestReport.get().heldCount() : 0;
+        SliceView recent = transfer.getLedger().findView(transfer.getTarget().horizon(), transfer.getSlot());
+        try (SliceView view = recent == null ? transfer.getLedger().openView(officeId) : recent) {
+            long[] orphanCounts = OrphanCounter.countOrphans(view, keys);
+            return table -> Math.max(0, orphanCounts[table] - heldCount);
+        }
+    }
+
+    private List<Removal> listRemovals(Transfer transfer, IntToLongFunction orphanCounts) {
         Map<Long, Double> limits = getLimits();
         if (limits.isEmpty()) {
             return List.of();
@@ -158,13 +200,19 @@ final class DeliveryGate {
             Table table = schema.getTable(index);
             Double limit = limits.get(table.id());
             if (limit != null) {
-                removals.add(new Removal(index, table.getDisplayName(), transfer.countNetRemovals(index), limit));
+                long orphanCount = orphanCounts.applyAsLong(index);
+                removals.add(new Removal(
+                        index,
+                        table.getDisplayName(),
+                        transfer.countNetRemovals(index) + orphanCount,
+                        orphanCount,
+                        limit));
             }
         }
         for (DiscardedRows discarded : transfer.getDiscardedRows()) {
             Double limit = limits.get(discarded.tableId());
             if (limit != null && findTable(schema, discarded.tableId()) < 0) {
-                removals.add(new Removal(-1, discarded.tableName(), discarded.rowCount(), limit));
+                removals.add(new Removal(-1, discarded.tableName(), discarded.rowCount(), 0, limit));
             }
         }
         removals.removeIf(removal -> removal.rowCount() <= 0);

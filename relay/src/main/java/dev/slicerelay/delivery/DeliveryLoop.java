@@ -475,9 +475,10 @@ final class DeliveryLoop {
         }
         TransferThrottle currentThrottle = requireNonNull(throttle);
         sentRowCount = transfer.getSentRowCount();
-        if (gate.needsRemovalCheck(transfer)) {
+        if (gate.needsRemovalCheck(transfer, schema)) {
+            SessionSchema checkedSchema = schema;
             runTransferStep(chooseLiveExecutor(expectedRowCount), transfer, () -> {
-                gate.checkRemovals(transfer);
+                gate.checkRemovals(transfer, checkedSchema);
                 return new DeliveryWork.Sending(transfer);
             });
         } else if (transfer.isComplete()) {

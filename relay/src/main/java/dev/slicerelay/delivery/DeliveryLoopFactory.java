@@ -75,7 +75,8 @@ final class DeliveryLoopFactory {
                         restricted ? NO_OFFICE_ID : officeId,
                         runtime::createId),
                 served -> restricted && served.getOfficeIds().contains(officeId),
-                new DeliveryGate(officeId, () -> policyState, observer, grant.scope() != Grant.Scope.SUSPENDED),
+                new DeliveryGate(
+                        officeId, () -> policyState, latestReport, observer, grant.scope() != Grant.Scope.SUSPENDED),
                 new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(
                         runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.testkit.DatabaseKind;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -81,14 +80,48 @@ final class RemovalLimitTest {
 
     @Test
     void limitCountsRowsThatANewForeignKeyHolds() {
-        fixture.commitSql(
-                "ALTER TABLE price ADD base_unit_id int DEFAULT 0; ALTER TABLE price ADD FOREIGN KEY (base_unit_id) REFERENCES unit NOT VALID");
-        cluster.runHelperCommand("wait", "--office", "1");
-        long rowCount = office.getDatabase().queryLong("SELECT count(*) FROM price");
+        fixture.commitSql("ALTER TABLE price ADD base_unit_id int DEFAULT 0");
+        fixture.commitSql("UPDATE price SET base_unit_id = 1 WHERE id > 60");
+        fixture.awaitExactSlices();
+        fixture.commitSql("ALTER TABLE price ADD FOREIGN KEY (base_unit_id) REFERENCES unit NOT VALID");
+        checkPause("price", 60, 100);
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        checkPriceCount(40);
 
-        KnownIssue.expectFailure(
-                "max_removal_percent does not count rows that are held under a new foreign key",
-                () -> assertThat(rowCount).isEqualTo(100));
+        fixture.commitSql("ALTER TABLE price ADD note text");
+        checkPriceCount(40);
+        office.stop();
+        fixture.commitSql("ALTER TABLE price ADD memo text");
+        office.start();
+        checkPriceCount(40);
+
+        fixture.commitSql("INSERT INTO unit VALUES (0)");
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void limitCountsDescendantsOfRowsThatANewForeignKeyHolds() {
+        fixture.commitSql("ALTER TABLE unit ADD first_id int, ADD second_id int DEFAULT 0");
+        fixture.commitSql("UPDATE unit SET first_id = 0 WHERE id = 1");
+        fixture.commitSql("ALTER TABLE unit ADD FOREIGN KEY (first_id) REFERENCES product NOT VALID");
+        checkPriceCount(67);
+
+        fixture.commitSql("INSERT INTO product VALUES (0); UPDATE unit SET second_id = 9 WHERE id = 1;"
+                + " UPDATE price SET unit_id = 1 WHERE id > 3");
+        fixture.awaitExactSlices();
+        office.stop();
+        fixture.commitSql("ALTER TABLE unit ADD FOREIGN KEY (second_id) REFERENCES product NOT VALID");
+        office.start();
+        checkPause("price", 98, 100);
+
+        fixture.commitSql("INSERT INTO product VALUES (9)");
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        fixture.awaitExactSlices();
+    }
+
+    private void checkPriceCount(long expectedCount) {
+        cluster.waitForOffices(List.of(office));
+        assertThat(office.getDatabase().queryLong("SELECT count(*) FROM price")).isEqualTo(expectedCount);
     }
 
     private void checkRefusal(String sql, String table, int removedCount, int rowCount) {
