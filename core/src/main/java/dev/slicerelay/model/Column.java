@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A replicated column.
  *
  * @param id identifies the column through renames, and when a copy replaces it or its table
- * @param scale the declared scale of a {@link ValueKind#DECIMAL} column; for money, see {@link MoneyText}; otherwise 0
+ * @param scale the declared scale of a {@link ValueKind#DECIMAL} column; for money, see {@link MoneyText}; for a character(n)
+ *     that the source pads to n bytes instead of characters, n; otherwise 0
  * @param sqlType a built-in PostgreSQL type that holds every value exactly: the base type of a domain, and text for
  *     enums, composites and extension types
  * @param initialValue in PostgreSQL's text form, the value that existing rows get when a relay or an office adds the column

@@ -65,6 +65,9 @@ public final class PostgresText {
             output.addBytes(bytes, 0, bytes.length);
         } else if (column.kind() == ValueKind.PADDED_TEXT && column.sqlType().equals(UNPADDED_TYPE)) {
             output.addBytes(text, offset, getUnpaddedLength(text, offset, length));
+        } else if (column.kind() == ValueKind.PADDED_TEXT && column.scale() > 0 && length > column.scale()) {
+            // A PostgreSQL office pads to as many characters as the source does bytes.
+            output.addBytes(text, offset, Math.max(column.scale(), getUnpaddedLength(text, offset, length)));
         } else if (MoneyText.isMoney(column)) {
             output.addString(MoneyText.formatImage(column, new String(text, offset, length, UTF_8)));
         } else {

@@ -6,7 +6,6 @@ import dev.slicerelay.model.ValueKind;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.Set;
 import org.postgresql.PGConnection;
 
@@ -15,7 +14,6 @@ import org.postgresql.PGConnection;
  * two control characters, so that different keys stay different. A row with a marker is one of {@link UnreadableRows}.
  */
 public final class UntranslatableText {
-    private static final byte[] MARKER = {0x7f, 1, 0x7f, 2};
     private static final Set<String> TRANSLATABLE_ENCODINGS = Set.of("UTF8", "LATIN1");
 
     private UntranslatableText() {}
@@ -43,12 +41,6 @@ public final class UntranslatableText {
 
     /** Returns {@code image}, as an unreadable row if it has a marker in its COPY text, the first {@code length} bytes of {@code line}. */
     public static byte[] markIfEscaped(byte[] image, byte[] line, int length) {
-        for (int index = 0; index + MARKER.length <= length; index++) {
-            if (line[index] == MARKER[0]
-                    && Arrays.equals(line, index, index + MARKER.length, MARKER, 0, MARKER.length)) {
-                return UnreadableRows.markImage(image);
-            }
-        }
-        return image;
+        return UnreadableRows.hasEscape(line, length) ? UnreadableRows.markEscapedImage(image) : image;
     }
 }

@@ -168,11 +168,12 @@ final class CatalogReader {
                 && modifier >= 0
                 && (modifier >> 16) <= MAX_DECIMAL_PRECISION
                 && Math.abs(scale) <= MAX_DECIMAL_SCALE;
+        int paddedByteCount = row.getBoolean("pads_bytes") ? modifier : 0;
         Column column = new Column(
                 row.getInt("number"),
                 row.getString("attname"),
                 isDecimal ? ValueKind.DECIMAL : type.getKind(),
-                isDecimal ? scale : 0,
+                isDecimal ? scale : paddedByteCount,
                 row.getString("portable_type"),
                 row.getBoolean("not_null"));
         Collation collation = collations

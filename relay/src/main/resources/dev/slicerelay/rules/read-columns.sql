@@ -31,12 +31,15 @@ WITH RECURSIVE resolved(table_id, number, type_id, modifier) AS (
 SELECT r.table_id, r.number, a.attname, r.modifier,
        format_type(t.oid, -1) AS type_name,
        CASE
+           -- SQL_ASCII pads to a number of bytes, so an office would pad the elements further.
+           WHEN t.oid = 'bpchar[]'::regtype AND getdatabaseencoding() = 'SQL_ASCII' THEN format_type(t.oid, -1)
            -- The reg* types name source objects, which an office database cannot resolve.
            WHEN t.typnamespace = 'pg_catalog'::regnamespace AND t.typtype <> 'c' AND t.typname !~ '^_?(reg|aclitem|pg_node)'
                THEN format_type(t.oid, r.modifier)
            WHEN t.typcategory = 'A' AND t.typdelim = ',' THEN 'text[]'
            ELSE 'text'
        END AS portable_type,
+       t.oid = 'bpchar'::regtype AND r.modifier > 0 AND getdatabaseencoding() = 'SQL_ASCII' AS pads_bytes,
        t.typtype = 'c' AS composite,
     t.typtype = 'b' AND t.typname = 'citext' AS is_citext,
        ARRAY(SELECT part_name FROM special_type WHERE id = a.atttypid) AS parts,

@@ -73,6 +73,51 @@ class UntranslatableTextTest {
         fixture.awaitExactSlices();
     }
 
+    @Test
+    void rowArrivesWithoutItsUntranslatableColumns() {
+        Database source = fixture.getSource();
+        LocalCluster cluster = fixture.getCluster();
+        source.execute("""
+                CREATE TABLE branch (id int PRIMARY KEY);
+                CREATE TABLE customer (id int PRIMARY KEY, memo text, secret text);
+                INSERT INTO branch VALUES (1), (2);
+                INSERT INTO customer VALUES (1, E'\\x81', 'a'), (2, E'\\x81', E'\\x81')""");
+        String rules = "offices: branch\nrules: [{table: customer, all_offices: true}]\n";
+        fixture.installRules(rules);
+        cluster.startRelay();
+        List<OfficeProcess> offices = List.of(
+                cluster.startOffice("1", DatabaseKind.SQLITE), cluster.startOffice("2", DatabaseKind.POSTGRESQL));
+        cluster.waitForOffices(offices);
+        source.execute("INSERT INTO customer VALUES (3, E'\\x81', NULL)");
+        cluster.waitForOffices(offices);
+
+        source.execute("ALTER TABLE customer DROP memo");
+        assertRows(offices, List.of("1", "3"), 1, List.of("1", "3"), 1);
+
+        fixture.installRules(rules + "tables: {customer: {exclude_columns: [secret]}}");
+        fixture.awaitExceptions();
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void paddedNonAsciiTextIsExact() {
+        Database source = fixture.getSource();
+        LocalCluster cluster = fixture.getCluster();
+        source.execute("""
+                CREATE TABLE branch (id int PRIMARY KEY);
+                CREATE TABLE customer (id int, code char(6) PRIMARY KEY, city char(9), towns char(9)[]);
+                INSERT INTO branch VALUES (1), (2);
+                INSERT INTO customer VALUES (1, 'é', 'Köln', '{Köln}'), (2, 'ééé', 'Bonn', NULL), (3, 'éa', '', NULL)""");
+        cluster.installRules("{offices: branch, rules: [{table: customer, all_offices: true}]}");
+        cluster.startRelay();
+        List<OfficeProcess> offices = List.of(
+                cluster.startOffice("1", DatabaseKind.SQLITE), cluster.startOffice("2", DatabaseKind.POSTGRESQL));
+        cluster.waitForOffices(offices);
+        source.execute("UPDATE customer SET id = 4 WHERE id = 1; DELETE FROM customer WHERE id = 3");
+
+        assertRows(offices, List.of("2", "4"), 0, List.of("2", "4"), 0);
+    }
+
     private void assertRows(
             List<OfficeProcess> offices,
             List<String> firstIds,

@@ -5,7 +5,7 @@ import dev.slicerelay.model.UnreadableRows;
 import dev.slicerelay.store.rows.ImageLayouts.Field;
 import java.util.List;
 
-/** Converts images from one layout to another without decoding their values. It keeps the marker of {@link UnreadableRows}. */
+/** Converts images from one layout to another without decoding their values. One of {@link UnreadableRows} stays marked while its cause remains. */
 final class ImageConverter {
     private final boolean[] longSourceFields;
     /** For each target field, its index in the source layout, or -1. */
@@ -59,7 +59,7 @@ final class ImageConverter {
         }
         System.arraycopy(image, runStart, converted, position, runEnd - runStart);
         System.arraycopy(image, image.length - markerLength, converted, size - markerLength, markerLength);
-        return converted;
+        return UnreadableRows.removeStaleMark(converted, markerLength);
     }
 
     /** Returns the offset of each value, and the end of the last one. Only NULL has no bytes. */
