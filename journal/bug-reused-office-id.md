@@ -4,8 +4,20 @@
 
 **Cause.** The day of grace exists so that a deletion by mistake can be undone. Nothing told that from a new branch.
 
-**Fix.** A relay records the hash of the deleted row with the absence. The tokens continue only if the row that returns has the same hash. Otherwise, or if the relay did not see the deleted row, they are suspended until `token reinstate`. The office is already empty at that time, so the suspension removes nothing.
+**First fix.** A relay recorded the hash of the deleted row with the absence. That missed a replacement that no relay saw as two steps. An independent
+tester (a model) also showed that the hash covered only captured columns, which is just the key if no rule reaches the table. And it suspended every
+token after a reload that changed a timestamp.
 
-**What remains.** A deletion and an insertion that no relay sees apart equal an update of the row, and an update must not suspend an office. The journal cannot tell them apart either once it has expired. An independent tester (a model) also showed that the hash covers only the columns that relays capture, which is just the key if no rule reaches the table. The README lists this.
+**Fix.** The journal has whole rows, and tells a deletion from an update. So the source compares them (`create-office-tracking.sql`), before a relay
+commits the batch or discards the journal for a rebuild. The relay then reads the tokens and ends the affected sessions, so no row of the new branch
+arrives first. A token stores the snapshot of its creation, which exempts one that was made for the new row.
 
-**Test.** `OfficeClosureTest.tokenOutlivesOnlyDeletionOfRowThatReturnsUnchanged`.
+Rejected: a second trigger on the offices table, which would write shared rows in users' transactions, and need its own handling of swaps and restores.
+
+**Cost.** One round trip and a write at the source for each batch that changes the offices table. The source searches the records of a catalog change
+or a rebuild once more. Neither was measured. A job that deletes an office's row and inserts it with another value suspends that office.
+
+**What remains.** An `UPDATE`, or a truncate and reload, that turns one branch's row into a new branch's has the same records as one that renames the
+branch, and must not stop deliveries. A replacement whose records were lost, as under a disabled trigger, counts as an update too.
+
+**Test.** `OfficeIdReuseTest` and `OfficeClosureTest.tokenOutlivesOnlyDeletionOfRowThatReturnsUnchanged`.

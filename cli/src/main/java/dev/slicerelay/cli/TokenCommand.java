@@ -217,7 +217,7 @@ final class TokenCommand {
             name = "reinstate",
             description = {
                 "Let suspended tokens receive their office's rows again.",
-                "A token is suspended once its office's row has been absent for a day."
+                "A token is suspended once its office's row has been absent for a day, or replaced by another."
             },
             footer = "  slicerelay token reinstate --office 7")
     static final class Reinstate extends SourceCommand {

@@ -2,6 +2,7 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
+import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
 
@@ -64,6 +65,9 @@ public interface ChangeSink extends RowSink {
 
     /** Announces a policy. A pause precedes any batch with a later commit, and the first {@link #confirmCurrent}. */
     default void applyPolicy(DeliveryPolicy policy) {}
+
+    /** Returns once no session has a grant that the source has ended before the call. */
+    default void refreshAccess() throws SQLException {}
 
     /** States why the feed cannot advance and what an operator must do. It holds until {@link #confirmCurrent}. */
     void reportBlocked(String reason);

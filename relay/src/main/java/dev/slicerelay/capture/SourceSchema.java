@@ -32,7 +32,8 @@ final class SourceSchema {
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",
             "create-horizon-functions.sql",
-            "create-copy-functions.sql");
+            "create-copy-functions.sql",
+            "create-office-tracking.sql");
 
     private SourceSchema() {}
 

@@ -25,7 +25,7 @@ import java.util.TreeMap;
 
 /**
  * Gives a slot to each office that has ever existed in this store. A deleted office keeps its slot and stays in the office
- * sets, so recreating it changes no set. Only {@link #findSlot} and the getters of maps may run concurrently with the writer.
+ * sets, so recreating it changes no set. Only {@link #findSlot} and {@link #getSlots} may run concurrently with the writer.
  */
 final class OfficeDirectory {
     private final SetStore sets;
@@ -38,11 +38,6 @@ final class OfficeDirectory {
 
     /** Compares ids as the source does, because a token keeps its spelling when that of a citext id changes. */
     private volatile Map<String, Integer> committedSlotsById = Map.of();
-
-    /** The hash of each office's row when it was last loaded, inserted or deleted. Checkpoints do not save it. */
-    private final Map<String, Long> rowHashesById = new HashMap<>();
-
-    private volatile Map<String, Long> committedRowHashesById = Map.of();
 
     private final BitSet toggledSlots = new BitSet();
     private final IntOpenHashSet resolvedMarkers = new IntOpenHashSet();
@@ -67,10 +62,6 @@ final class OfficeDirectory {
 
     Map<String, Integer> getSlots() {
         return committedSlotsById;
-    }
-
-    Map<String, Long> getRowHashes() {
-        return committedRowHashesById;
     }
 
     int getSlotLimit() {
@@ -104,7 +95,6 @@ final class OfficeDirectory {
         if (slotsById.remove(id) == null) {
             slotsById.put(id, slot);
         }
-        rowHashesById.put(id, row.computeHash());
         toggledSlots.set(slot);
     }
 
@@ -132,18 +122,14 @@ final class OfficeDirectory {
     }
 
     private void publishSlots() {
-        committedSlotsById = copyById(slotsById);
-        committedRowHashesById = copyById(rowHashesById);
-    }
-
-    private <V> Map<String, V> copyById(Map<String, V> valuesById) {
         CaseFolding folding = table.getColumns(table.keyColumns()).getFirst().caseFolding();
         if (folding == null) {
-            return Map.copyOf(valuesById);
+            committedSlotsById = Map.copyOf(slotsById);
+        } else {
+            Map<String, Integer> slots = new TreeMap<>(Comparator.comparing(folding.createFunction()));
+            slots.putAll(slotsById);
+            committedSlotsById = Collections.unmodifiableMap(slots);
         }
-        Map<String, V> copy = new TreeMap<>(Comparator.comparing(folding.createFunction()));
-        copy.putAll(valuesById);
-        return Collections.unmodifiableMap(copy);
     }
 
     void writeState(ByteWriter output) {

@@ -438,11 +438,6 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     @Override
-    public Map<String, Long> getOfficeRowHashes() {
-        return offices.getRowHashes();
-    }
-
-    @Override
     public int getSlotLimit() {
         return offices.getSlotLimit();
     }

@@ -8,8 +8,8 @@ import java.util.Map;
 /**
  * Read access to the rows and their office sets at the last committed horizon.
  *
- * <p>{@link #getDefinition}, {@link #getImages}, {@link #getSets}, {@link #findOfficeSlot}, {@link #getOfficeSlots} and
- * {@link #getOfficeRowHashes} may be called at any time.
+ * <p>{@link #getDefinition}, {@link #getImages}, {@link #getSets}, {@link #findOfficeSlot} and {@link #getOfficeSlots} may be
+ * called at any time.
  * The other methods may run concurrently with each other, and the caller excludes the writer.
  *
  * <p>A key keeps its row id, across a delete and a new insert too, and the id is not given to another key, until the
@@ -47,9 +47,6 @@ public interface Slices {
 
     /** Returns the result of {@link #findOfficeSlot} for each office. */
     Map<String, Integer> getOfficeSlots();
-
-    /** Returns the hash of each office's row at its last insertion or deletion, for those that this process has seen. */
-    Map<String, Long> getOfficeRowHashes();
 
     /** Returns the exclusive upper bound of the allocated slots. */
     int getSlotLimit();

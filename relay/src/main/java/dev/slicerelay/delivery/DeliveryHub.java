@@ -3,14 +3,16 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** The sessions of one relay, and this package's entry point for capture, transport and operators. Thread-safe. */
 public final class DeliveryHub implements SessionAcceptor {
@@ -31,7 +33,7 @@ public final class DeliveryHub implements SessionAcceptor {
     /** The requests for the next connection of an office. */
     private final Map<String, CompletableFuture<ComparisonSession>> comparisonRequests = new ConcurrentSkipListMap<>();
 
-    private volatile Consumer<OfficeRows> officeListener = _ -> {};
+    private volatile BiConsumer<Position, Set<String>> officeListener = (_, _) -> {};
 
     public DeliveryHub(DeliveryRuntime runtime, DeliveryOptions options, SessionObserver observer) {
         this.runtime = runtime;
@@ -77,12 +79,12 @@ public final class DeliveryHub implements SessionAcceptor {
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         if (confirmation != null) {
             Ledger ledger = confirmation.ledger();
-            officeListener.accept(new OfficeRows(ledger.getHead(), ledger.getOfficeIds(), ledger.getOfficeRowHashes()));
+            officeListener.accept(ledger.getHead(), ledger.getOfficeIds());
         }
     }
 
-    /** Sets the receiver of the offices at the head, at each confirmation. It must not block. */
-    public void setOfficeListener(Consumer<OfficeRows> listener) {
+    /** Sets the receiver of the head and its office ids, at each confirmation. It must not block. */
+    public void setOfficeListener(BiConsumer<Position, Set<String>> listener) {
         officeListener = listener;
     }
 

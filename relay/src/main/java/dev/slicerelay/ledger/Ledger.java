@@ -31,7 +31,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -240,11 +239,6 @@ public final class Ledger {
     /** Returns the ids in the offices table at the head, or at the batch that is being appended. Never blocks. */
     public Set<String> getOfficeIds() {
         return slices.getOfficeSlots().keySet();
-    }
-
-    /** See {@link Slices#getOfficeRowHashes}. */
-    public Map<String, Long> getOfficeRowHashes() {
-        return slices.getOfficeRowHashes();
     }
 
     public RowImages getImages() {

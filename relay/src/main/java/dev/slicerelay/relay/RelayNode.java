@@ -121,12 +121,13 @@ public final class RelayNode implements AutoCloseable {
                 hub,
                 feed::requestRebuild,
                 options.dataDirectory().resolve(SPILL_DIRECTORY));
-        addResource(RelayServer.start(
+        RelayServer server = addResource(RelayServer.start(
                 options.listen(),
                 authenticator,
                 hub,
                 new CommandHandler(operations),
                 options.dataDirectory().resolve(SPILL_DIRECTORY)));
+        replica.setAccessRefresher(server::refreshAccess);
         if (options.http() != null) {
             addResource(
                     ConsoleServer.start(options.http(), source, authenticator, operations, publisher.getStatistics()));

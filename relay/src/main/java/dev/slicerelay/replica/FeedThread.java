@@ -1,6 +1,7 @@
 package dev.slicerelay.replica;
 
 import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.capture.feed.OfficeRowTracker;
 import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.source.Source;
 import java.time.Duration;
@@ -19,7 +20,11 @@ public final class FeedThread implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
 
     public FeedThread(Source source, ChangeSink sink, PostgresFeedSource.Options options) {
-        this.source = new PostgresFeedSource(source, options, wait -> getFeed().reportLockWait(wait));
+        this.source = new PostgresFeedSource(
+                source,
+                options,
+                new OfficeRowTracker(source, sink),
+                wait -> getFeed().reportLockWait(wait));
         feed = new ChangeFeed(this.source, sink, System::nanoTime, background);
     }
 

@@ -6,6 +6,7 @@ import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
+import dev.slicerelay.capture.Retries;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.delivery.DeliveryHub;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     private Consumer<Position> checkpointListener = _ -> {};
     private UnaryOperator<DeliveryPolicy> policyFilter = UnaryOperator.identity();
+    private BooleanSupplier accessRefresher = () -> true;
     private volatile @Nullable SliceStore sliceStore;
     private volatile @Nullable LoadedStore store;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
@@ -86,6 +90,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Sets the function that turns each policy of the source into the one to follow. It is called on the capture thread. */
     public void setPolicyFilter(UnaryOperator<DeliveryPolicy> filter) {
         policyFilter = filter;
+    }
+
+    /** Sets the implementation of {@link #refreshAccess}, which returns false if it has failed. */
+    public void setAccessRefresher(BooleanSupplier refresher) {
+        accessRefresher = refresher;
     }
 
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE} if none can lead to {@code definition}. */
@@ -228,6 +237,13 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public void applyPolicy(DeliveryPolicy policy) {
         droppedKeyGuard.setPolicy(policyFilter.apply(policy));
         publishPolicy();
+    }
+
+    @Override
+    public void refreshAccess() throws SQLException {
+        if (!accessRefresher.getAsBoolean()) {
+            throw Retries.createConflict("cannot read the tokens that a reused office id has suspended");
+        }
     }
 
     private void publishPolicy() {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param predicates those that have {@code labels}, by the same index
  * @param deliveredTables what offices receive
  * @param maxRemovalPercents by table id
+ * @param officeColumnParents for each office_column, the columns of the offices table that its foreign key may reference
  * @param officeId null in versions 1 and 2, and until the compilation has succeeded
  */
 record Bindings(
@@ -52,9 +54,15 @@ record Bindings(
         Map<Integer, BoundPredicate> predicates,
         List<DeliveredTable> deliveredTables,
         Map<Long, Double> maxRemovalPercents,
+        Map<String, SortedSet<Integer>> officeColumnParents,
         @Nullable BoundOfficeId officeId) {
     private static final int VERSION = 3;
     private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    Bindings {
+        // Absent from version 2.
+        officeColumnParents = Objects.requireNonNullElseGet(officeColumnParents, TreeMap::new);
+    }
 
     static Bindings createEmpty(long catalogId, int moneyFractionDigits) {
         return new Bindings(
@@ -70,6 +78,7 @@ record Bindings(
                 new TreeMap<>(),
                 new TreeMap<>(),
                 new ArrayList<>(),
+                new TreeMap<>(),
                 new TreeMap<>(),
                 null);
     }
@@ -98,6 +107,7 @@ record Bindings(
                 predicates,
                 deliveredTables,
                 maxRemovalPercents,
+                officeColumnParents,
                 newOfficeId);
     }
 
@@ -194,7 +204,7 @@ record Bindings(
     }
 
     /** Returns whether {@code column} is the one with {@code columnId}, or has taken its name. */
-    private boolean isSuccessor(long tableId, int columnId, SourceColumn column) {
+    boolean isSuccessor(long tableId, int columnId, SourceColumn column) {
         return column.id() == columnId
                 || findIdentity(tableId).stream()
                         .flatMap(table -> table.findColumn(columnId).stream())
@@ -259,6 +269,7 @@ record Bindings(
      * The column whose text the tokens store.
      *
      * @param labels those of its enum, by object id
+     * @param columnIds those of all columns of its table, by name
      */
     record BoundOfficeId(
             long tableId,
@@ -266,7 +277,20 @@ record Bindings(
             String columnName,
             String typeName,
             Attribute attribute,
-            Map<Long, String> labels) {}
+            Map<Long, String> labels,
+            KeyForm keyForm,
+            Map<String, Integer> columnIds) {
+        String formatJson() {
+            return MAPPER.valueToTree(this).toString();
+        }
+    }
+
+    /** Which texts denote the same office id. */
+    enum KeyForm {
+        EXACT,
+        PADDED,
+        CASE_INSENSITIVE
+    }
 
     /** A row of pg_attribute. */
     record Attribute(long relationId, int number) {}

@@ -2,24 +2,32 @@ package dev.slicerelay.rules;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.CaseFolding;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.Bindings.BoundOfficeId;
+import dev.slicerelay.rules.Bindings.KeyForm;
 import dev.slicerelay.rules.Identities.TableColumn;
 import dev.slicerelay.source.Sql;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a catalog in which a token could denote another office. A token stores its office's id as text, and that text can change
- * without a write to the row: when the key of the offices table moves to another column or type, or when an enum label is renamed.
+ * without a write to the row: when the key of the offices table moves to another column or type, when an enum label is renamed, or
+ * when the table is rewritten or replaced.
  */
 final class OfficeIdGuard {
     private final Connection connection;
@@ -62,26 +70,51 @@ final class OfficeIdGuard {
                 column.name(),
                 column.type().name(),
                 identities.getAttribute(table, column),
-                labels);
-        if (previous != null && previous.tableId() == table.id() && !previous.equals(current)) {
+                labels,
+                getKeyForm(),
+                new TreeMap<>(
+                        table.columns().stream().collect(Collectors.toMap(SourceColumn::name, SourceColumn::id))));
+        if (previous != null && previous.tableId() == table.id() && hasCredentialTables()) {
             requireSameOffices(previous, current, isInit);
         }
         return current;
     }
 
-    /** Fails if the foreign key of an {@code officeColumn} has moved away from {@code officeId}, because its values are no longer ids. */
-    static void requireOfficeReference(
-            SourceTable child, SourceColumn officeColumn, TableColumn officeId, Bindings previous, int line) {
+    private KeyForm getKeyForm() {
+        if (column.type().caseFolding() != null) {
+            return KeyForm.CASE_INSENSITIVE;
+        }
+        return column.type().getKind() == ValueKind.PADDED_TEXT ? KeyForm.PADDED : KeyForm.EXACT;
+    }
+
+    /** Fails if the foreign key of an {@code officeColumn} has moved away from {@code officeId}, because its values are no longer ids. {@code previous} is null at init. */
+    static void bindOfficeReference(
+            TableColumn reference, TableColumn officeId, @Nullable Bindings previous, Bindings current, int line) {
+        SourceTable child = reference.table();
+        SourceColumn officeColumn = reference.column();
         SourceTable offices = officeId.table();
         List<SourceTable.Reference> keys = child.references().stream()
                 .filter(key ->
                         key.parentId() == offices.id() && key.childColumnIds().equals(List.of(officeColumn.id())))
                 .toList();
-        if (!keys.isEmpty()
+        String name = child.id() + "/" + officeColumn.id();
+        SortedSet<Integer> earlierIds =
+                previous == null ? null : previous.officeColumnParents().get(name);
+        SortedSet<Integer> parentIds = current.officeColumnParents().computeIfAbsent(name, _ -> new TreeSet<>());
+        parentIds.add(officeId.column().id());
+        if (previous == null || earlierIds == null) {
+            keys.stream()
+                    .filter(key -> previous == null || !previous.hasOtherParentColumns(key, offices))
+                    .forEach(key -> parentIds.addAll(key.parentColumnIds()));
+        } else {
+            parentIds.addAll(earlierIds);
+        }
+        if (previous != null
+                && !keys.isEmpty()
                 && keys.stream()
-                        .allMatch(key -> !key.parentColumnIds()
-                                        .contains(officeId.column().id())
-                                && previous.hasOtherParentColumns(key, offices))) {
+                        .map(key -> offices.getColumn(key.parentColumnIds().getFirst()))
+                        .noneMatch(parent ->
+                                parentIds.stream().anyMatch(id -> previous.isSuccessor(offices.id(), id, parent)))) {
             throw new RulesException(
                     line,
                     "the office_column of table " + child.getDisplayName() + " now references "
@@ -100,17 +133,27 @@ final class OfficeIdGuard {
         boolean keepsLabels = identities.isRestored()
                 ? current.labels().values().containsAll(previous.labels().values())
                 : current.labels().entrySet().containsAll(previous.labels().entrySet());
-        if ((isSameColumn && keepsLabels && previous.typeName().equals(current.typeName())) || !hasCredentialTables()) {
+        boolean keepsText = isSameColumn && keepsLabels && previous.typeName().equals(current.typeName());
+        boolean renamesLabel = !keepsLabels
+                && previous.labels().keySet().equals(current.labels().keySet());
+        List<Optional<String>> renumberedIds = renamesLabel ? List.of() : readRenumberedOffices(current);
+        if (keepsText && renumberedIds.isEmpty()) {
             return;
         }
         boolean isReplacement = previousColumn.isEmpty() && column.name().equals(previous.columnName());
-        List<RowIds> rows = readIds(isReplacement && isInit ? Optional.of(column) : previousColumn, previous);
+        List<RowIds> rows = keepsText
+                ? List.of()
+                : readIds(isReplacement && isInit ? Optional.of(column) : previousColumn, previous);
         String change = isSameColumn
                 ? "the type or an enum label of the key of table " + table.getDisplayName() + " has changed"
                 : "the key of table " + table.getDisplayName() + " has moved from column " + previous.columnName()
                         + " to "
                         + (column.name().equals(previous.columnName()) ? "another of that name" : column.name());
-        List<String> affectedIds = listAffectedOffices(rows);
+        if (keepsText) {
+            change = "a migration appears to have changed the ids in table " + table.getDisplayName();
+        }
+        SortedSet<String> affectedIds = new TreeSet<>(keepsText ? List.of() : listAffectedOffices(rows));
+        renumberedIds.forEach(id -> id.ifPresent(affectedIds::add));
         if (!affectedIds.isEmpty()) {
             throw new RulesException(
                     line,
@@ -119,9 +162,12 @@ final class OfficeIdGuard {
                             + " run \"slicerelay init\", and create tokens for the new ids"
                             + (isReplacement && !isInit
                                     ? ". If every id is unchanged, \"slicerelay init\" alone suffices"
-                                    : ""));
+                                    : "")
+                            + (renumberedIds.isEmpty()
+                                    ? ""
+                                    : ". For an office that has kept its id, \"slicerelay token reinstate --office ID\" suffices"));
         }
-        if (rows.stream().anyMatch(row -> !row.currentId.equals(row.previousId))
+        if ((!renumberedIds.isEmpty() || rows.stream().anyMatch(row -> !row.currentId.equals(row.previousId)))
                 && Sql.queryOneRow(
                         connection,
                         Sql.getResource(OfficeIdGuard.class, "has-recent-revocation.sql"),
@@ -130,6 +176,17 @@ final class OfficeIdGuard {
                     line,
                     change + ", and relays may still serve a token that was just revoked; this ends within 5 seconds");
         }
+    }
+
+    /** Returns the ids whose rows' values have moved, with an empty element for those that have no token. */
+    private List<Optional<String>> readRenumberedOffices(BoundOfficeId current) throws SQLException {
+        return TableProbe.queryRows(
+                connection,
+                String.format(
+                        Locale.ROOT,
+                        Sql.getResource(OfficeIdGuard.class, "read-renumbered-offices.sql"),
+                        HexFormat.of().formatHex(current.formatJson().getBytes(StandardCharsets.UTF_8))),
+                row -> Optional.ofNullable(row.getString(1)));
     }
 
     /** Returns the offices whose token had a row or has one now, unless that is one and the same row. */

@@ -292,9 +292,13 @@ public final class RulesCompiler {
                     "the office_column of table " + table.getDisplayName() + " cannot be matched with the key of table "
                             + requireNonNull(officeId).table().getDisplayName() + ": " + refusal.get());
         }
-        if (officeId != null && resolver.followsBindings()) {
-            OfficeIdGuard.requireOfficeReference(
-                    table, column, officeId, previous, entry.argument().line());
+        if (officeId != null) {
+            OfficeIdGuard.bindOfficeReference(
+                    new TableColumn(table, column),
+                    officeId,
+                    resolver.followsBindings() ? previous : null,
+                    current,
+                    entry.argument().line());
         }
         return builder.getColumnIndex(table, column.id());
     }

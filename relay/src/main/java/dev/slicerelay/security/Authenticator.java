@@ -1,6 +1,5 @@
 package dev.slicerelay.security;
 
-import dev.slicerelay.delivery.OfficeRows;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
@@ -62,8 +61,11 @@ public final class Authenticator implements AutoCloseable {
     private final Set<String> usedTokens = ConcurrentHashMap.newKeySet();
 
     private final CredentialSynchronizer synchronizer;
-    private volatile OfficeRows offices = new OfficeRows(Position.NONE, Set.of(), Map.of());
+    private volatile Offices offices = new Offices(Position.NONE, Set.of());
     private volatile long refreshedNanos = System.nanoTime();
+
+    /** The ids in the offices table at {@code position}. */
+    private record Offices(Position position, Set<String> ids) {}
 
     private Authenticator(Source source, CredentialSynchronizer synchronizer) {
         this.source = source;
@@ -90,10 +92,10 @@ public final class Authenticator implements AutoCloseable {
         return view.restorePending() && !view.aheadOfSource();
     }
 
-    /** Reports the offices table, by which tokens are suspended. Never blocks. */
-    public void observeOffices(OfficeRows observed) {
-        boolean changed = !observed.ids().equals(offices.ids());
-        offices = observed;
+    /** Reports the ids in the offices table at {@code position}, by which tokens are suspended. Never blocks. */
+    public void observeOffices(Position position, Set<String> officeIds) {
+        boolean changed = !officeIds.equals(offices.ids());
+        offices = new Offices(position, officeIds);
         if (changed) {
             wakeup.release();
         }
@@ -208,9 +210,10 @@ public final class Authenticator implements AutoCloseable {
         boolean changed = synchronizer.writeChanges(connection);
         changed |= flushWrites(connection, CONFIRM_TOKENS, confirmations);
         changed |= flushWrites(connection, OFFER_SECRETS, offers);
-        OfficeRows observed = offices;
+        Offices observed = offices;
         if (!observed.position().equals(Position.NONE)) {
-            changed |= CredentialTables.recordPresence(connection, synchronizer.getStored(), observed);
+            changed |= CredentialTables.recordPresence(
+                    connection, synchronizer.getStored(), observed.position(), observed.ids());
         }
         List<String> uids = List.copyOf(usedTokens);
         if (!uids.isEmpty()) {

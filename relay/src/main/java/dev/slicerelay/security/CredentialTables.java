@@ -1,6 +1,5 @@
 package dev.slicerelay.security;
 
-import dev.slicerelay.delivery.OfficeRows;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -123,10 +122,9 @@ final class CredentialTables {
         return identity.computeFingerprint();
     }
 
-    /** Updates the tokens of {@code stored} to {@code offices}. Returns whether any changed. */
-    static boolean recordPresence(Connection connection, Credentials stored, OfficeRows offices) throws SQLException {
-        Position position = offices.position();
-        Set<String> officeIds = offices.ids();
+    /** Updates the tokens of {@code stored} to {@code officeIds}, the offices at {@code position}. Returns whether any changed. */
+    static boolean recordPresence(Connection connection, Credentials stored, Position position, Set<String> officeIds)
+            throws SQLException {
         List<String> changedIds = stored.tokens().values().stream()
                 .filter(token -> token.presence().officeExists() != officeIds.contains(token.officeId())
                         && token.presence().observedHorizon() <= position.horizon())
@@ -139,9 +137,6 @@ final class CredentialTables {
                                 getSql("record-presence.sql"),
                                 changedIds.toArray(String[]::new),
                                 changedIds.stream().map(officeIds::contains).toArray(Boolean[]::new),
-                                changedIds.stream()
-                                        .mapToLong(id -> offices.rowHashes().getOrDefault(id, 0L))
-                                        .toArray(),
                                 position.horizon(),
                                 position.epoch())
                         > 0;

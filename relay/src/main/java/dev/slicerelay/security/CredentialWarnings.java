@@ -28,7 +28,7 @@ public final class CredentialWarnings {
     private static Warning describeSuspension(String officeId) {
         return new Warning(
                 Warning.Kind.TOKENS_SUSPENDED,
-                "Office " + officeId + " has returned after a day or more, so its tokens are suspended."
+                "Office " + officeId + " has returned with other values or after a day, so its tokens are suspended."
                         + " Create a new token, or run 'slicerelay token reinstate --office " + officeId
                         + "' if it is the same office.");
     }

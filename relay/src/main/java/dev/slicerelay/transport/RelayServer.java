@@ -20,6 +20,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,10 @@ public final class RelayServer implements AutoCloseable {
      */
     private static final int SEND_BUFFER_BYTES = 192 * 1024;
 
+    /** Each attempt waits for the source for one second. */
+    private static final int MAX_REFRESH_ATTEMPTS = 10;
+
+    private final Authenticator authenticator;
     private final EventLoopGroup eventLoops;
     private final ExecutorService handshakeExecutor;
     private final ChannelGroup connections;
@@ -51,6 +56,7 @@ public final class RelayServer implements AutoCloseable {
             AdminHandler admin,
             PendingConnections pending,
             Path spillDirectory) {
+        this.authenticator = authenticator;
         PayloadFiles payloadFiles = new PayloadFiles(spillDirectory);
         int processorCount = Runtime.getRuntime().availableProcessors();
         handshakeExecutor = Executors.newFixedThreadPool(
@@ -103,6 +109,20 @@ public final class RelayServer implements AutoCloseable {
             Path spillDirectory) {
         PendingConnections pending = new PendingConnections(MAX_PENDING_CONNECTIONS, AUTHENTICATION_TIMEOUT);
         return new RelayServer(address, authenticator, sessions, admin, pending, spillDirectory);
+    }
+
+    /** Reads the credentials and closes each connection whose grant has changed. Returns false if the source does not answer. */
+    public boolean refreshAccess() {
+        for (int attempt = 0; attempt < MAX_REFRESH_ATTEMPTS; attempt++) {
+            CompletableFuture<Boolean> isFresh = new CompletableFuture<>();
+            authenticator.requestRefresh(Runnable::run, isFresh::complete);
+            if (isFresh.join()) {
+                // The change listener has queued its events before these tasks.
+                eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+                return true;
+            }
+        }
+        return false;
     }
 
     public int getPort() {

@@ -29,4 +29,5 @@ WITH current_epoch AS (
 )
 INSERT INTO slicerelay.horizon (number, epoch, catalog_state)
 SELECT number, (TABLE current_epoch UNION ALL TABLE new_epoch), number FROM input;
+DO $$ BEGIN PERFORM slicerelay.record_office_table(); END $$;
 COMMIT

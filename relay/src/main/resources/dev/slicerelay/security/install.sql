@@ -39,9 +39,12 @@ ALTER TABLE slicerelay.credential
     ADD COLUMN IF NOT EXISTS observed_horizon bigint NOT NULL DEFAULT 0,
     ADD COLUMN IF NOT EXISTS office_exists boolean NOT NULL DEFAULT true,
     ADD COLUMN IF NOT EXISTS absent_since timestamptz,
-    ADD COLUMN IF NOT EXISTS absent_row_hash bigint,
     ADD COLUMN IF NOT EXISTS reinstatement_count bigint NOT NULL DEFAULT 0,
     ADD COLUMN IF NOT EXISTS last_connected_at timestamptz;
+-- See create-office-tracking.sql and reinstate-tokens.sql.
+ALTER TABLE slicerelay.credential
+    ADD COLUMN IF NOT EXISTS created_snapshot pg_snapshot NOT NULL DEFAULT pg_catalog.pg_current_snapshot(),
+    ADD COLUMN IF NOT EXISTS confirmed_horizon bigint;
 -- Not random, so that a restored backup of format version 3 migrates to the same values.
 UPDATE slicerelay.credential SET uid = left(encode(sha256(int8send(id) || timestamptz_send(created_at)), 'hex'), 32)::uuid
 WHERE uid IS NULL;

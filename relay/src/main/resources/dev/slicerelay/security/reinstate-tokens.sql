@@ -1,5 +1,15 @@
--- If no relay has seen the office's row yet, the period of its absence starts again.
-UPDATE slicerelay.credential
-SET absent_since = CASE WHEN NOT office_exists THEN now() END, absent_row_hash = NULL,
+-- If no relay has seen the office's row yet, the period of its absence starts again, and any row may return.
+-- While a change of the catalog has no horizon, this also confirms that the change has left the office its id.
+WITH token AS (
+    SELECT id, office_id, blocked_horizon FROM slicerelay.credential, (
+        SELECT CASE WHEN NOT EXISTS (TABLE slicerelay.extensible_horizon) THEN coalesce(max(number), 0) END FROM slicerelay.horizon
+    ) latest(blocked_horizon)
+    WHERE office_id = ANY (?::text[]) AND (slicerelay.is_suspended(office_exists, absent_since) OR blocked_horizon IS NOT NULL)
+), deleted_row AS (
+    DELETE FROM slicerelay.office_row r USING token, slicerelay.office_table
+    WHERE r.id = slicerelay.normalize_office_id(office_id, key_form) AND deleted_horizon IS NOT NULL
+)
+UPDATE slicerelay.credential c
+SET absent_since = CASE WHEN NOT office_exists THEN now() END, confirmed_horizon = blocked_horizon,
     reinstatement_count = reinstatement_count + 1
-WHERE office_id = ANY (?::text[]) AND slicerelay.is_suspended(office_exists, absent_since)
+FROM token WHERE c.id = token.id

@@ -3,13 +3,11 @@ package dev.slicerelay.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
-import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +24,10 @@ final class OfficeIdGuardTest {
     private static final String LABELED_BRANCHES = """
             CREATE TYPE town AS ENUM ('leeds', 'york'); ALTER TABLE branch ALTER id TYPE town USING NULL;
             INSERT INTO branch VALUES ('leeds'), ('york')""";
+    private static final String NAMED_BRANCHES =
+            "ALTER TABLE branch ADD city text; INSERT INTO branch VALUES (1, 'Leeds, \"North\"'), (2, 'York'), (3, 'Hull')";
+    private static final String SWAP_TABLE =
+            "ALTER TABLE branch RENAME TO old; CREATE TABLE branch (LIKE old INCLUDING ALL); INSERT INTO branch ";
     private static final String COPY_KEY = "ALTER TABLE branch ADD wide_id bigint; UPDATE branch SET wide_id = id;";
     private static final String ADD_SURROGATE_KEY =
             "ALTER TABLE branch DROP CONSTRAINT branch_pkey, ADD number serial PRIMARY KEY";
@@ -120,15 +122,57 @@ final class OfficeIdGuardTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(3));
     }
 
-    @Test
-    void refusesConversionThatRenumbersIds() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE branch ALTER id TYPE int USING id + 1",
+                "ALTER TABLE branch ALTER id TYPE bigint USING id + 1",
+                SWAP_TABLE + "SELECT id + 1 FROM old"
+            })
+    void refusesShiftedIdsOfRowsWithoutOtherValues(String migration) throws SQLException {
         createToken("INSERT INTO branch VALUES (1), (2)", "2");
-        fixture.executeScript("ALTER TABLE branch ALTER id TYPE int USING id + 1");
-        Throwable error = catchThrowable(this::compileInstalledRules);
+        fixture.executeScript(migration);
 
-        KnownIssue.expectFailure(
-                "Some migrations renumber the offices unnoticed",
-                () -> assertThat(error).isNotNull());
+        assertThatThrownBy(this::compileInstalledRules).hasMessageContaining("offices [2] may denote other rows");
+        assertThatThrownBy(this::runInit).hasMessageContaining("offices [2] may denote other rows");
+
+        assertThat(new TokenStore(fixture.getSource()).reinstateOfficeTokens("2"))
+                .isOne();
+        runInit();
+        fixture.executeScript("ALTER TABLE branch ALTER id TYPE bigint USING id - 1");
+        assertThatThrownBy(this::compileInstalledRules).hasMessageContaining("offices [2] may denote other rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE branch ALTER id TYPE int USING 4 - id",
+                "ALTER TABLE branch RENAME city TO town; ALTER TABLE branch ALTER id TYPE text USING 4 - id",
+                SWAP_TABLE + "SELECT 4 - id, city FROM old"
+            })
+    void refusesPermutedIds(String migration) throws SQLException {
+        createToken(NAMED_BRANCHES, "1");
+        new TokenStore(fixture.getSource()).createToken(compileInstalledRules().getOfficesTable(), "2");
+        fixture.executeScript(migration);
+
+        assertThatThrownBy(this::compileInstalledRules).hasMessageContaining("offices [1] may denote other rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE branch ALTER id TYPE bigint USING id + 0",
+                "ALTER TABLE branch ALTER id TYPE bigint, ALTER city TYPE text USING upper(city)",
+                "ALTER TABLE branch ALTER id TYPE int USING 4 - id; ALTER TABLE branch ALTER id TYPE int USING 4 - id",
+                "CLUSTER branch USING branch_pkey",
+                "TRUNCATE branch CASCADE",
+                SWAP_TABLE + "SELECT * FROM old WHERE id < 3 UNION SELECT 4, 'Bath'"
+            })
+    void followsRewriteThatKeepsIds(String migration) throws SQLException {
+        createToken(NAMED_BRANCHES, "1");
+        fixture.executeScript(migration);
+
+        assertThatCode(this::runInit).doesNotThrowAnyException();
     }
 
     private void createToken(String schema, String officeId) throws SQLException {

@@ -213,6 +213,21 @@ final class StaleNameTest {
     }
 
     @Test
+    void pausesWhenOfficeColumnReferencesAnotherColumnOfExcludedTable() throws SQLException {
+        fixture.executeScript(
+                "ALTER TABLE branch ADD number int UNIQUE; ALTER TABLE sale ADD FOREIGN KEY (branch_id) REFERENCES branch");
+        runInit(SALES + "tables:\n  branch: {exclude: true}\n");
+
+        assertThatThrownBy(() -> applyMigration("ALTER TABLE sale DROP CONSTRAINT sale_branch_id_fkey"
+                        + " | ALTER TABLE sale ADD FOREIGN KEY (branch_id) REFERENCES branch (number)"))
+                .hasMessageContainingAll("office_column", "[number]");
+
+        runInit(rules);
+        applyMigration("ALTER TABLE sale ADD note text");
+        assertThat(getColumnNames("sale")).contains("note");
+    }
+
+    @Test
     void newColumnAwaitsInitWithItsParent() throws SQLException {
         applyMigration(
                 "CREATE TABLE staff (id int PRIMARY KEY); ALTER TABLE sale ADD agent_id int REFERENCES staff, ADD note text |");

@@ -68,18 +68,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    void idReusedInOneTransactionServesOldToken() {
-        Database office = startOffice(DatabaseKind.SQLITE, relay.getAddress()).getDatabase();
-
-        source.execute("BEGIN; DELETE FROM branch; INSERT INTO branch VALUES (1, 'York'); COMMIT");
-        var _ = cluster.runHelperCommand("wait", "--timeout", "60s");
-
-        KnownIssue.expectFailure(
-                "An office id that is reused unseen",
-                () -> assertThat(office.queryRows("SELECT city FROM branch")).doesNotContain("York"));
-    }
-
-    @Test
     void frozenBackendStopsItsOffice() {
         Database office =
                 startOffice(DatabaseKind.POSTGRESQL, relay.getAddress()).getDatabase();
@@ -126,47 +114,6 @@ class KnownIssuesTest {
         office.start();
 
         expectStall("A round trip above 6 seconds");
-    }
-
-    @Test
-    void untranslatableRowStaysParkedWithoutItsColumn() {
-        PostgresServer server = PostgresServer.getShared();
-        server.getDatabase("postgres").execute("CREATE DATABASE dropped_ascii TEMPLATE template0 ENCODING SQL_ASCII");
-        Database encoded = server.getDatabase("dropped_ascii");
-        encoded.execute("CREATE TABLE branch (id int PRIMARY KEY, memo text); INSERT INTO branch VALUES (1, E'\\x81')");
-        try (LocalCluster other = new ClusterFixture(encoded).getCluster()) {
-            other.installRules("{offices: branch, rules: [{table: branch, all_offices: true}]}");
-            other.startRelay();
-            OfficeProcess office = other.startOffice("1", DatabaseKind.SQLITE);
-            other.waitForOffices(List.of(office));
-            encoded.execute("ALTER TABLE branch DROP memo");
-            other.waitForOffices(List.of(office));
-            long rowCount = office.getDatabase().queryLong("SELECT count(*) FROM branch");
-
-            KnownIssue.expectFailure(
-                    "A row with no UTF-8 form stays parked without that column",
-                    () -> assertThat(rowCount).isOne());
-        }
-    }
-
-    @Test
-    void paddedTextOfSqlAsciiSourceDiffersAtPostgresOffice() {
-        PostgresServer server = PostgresServer.getShared();
-        server.getDatabase("postgres").execute("CREATE DATABASE padded_ascii TEMPLATE template0 ENCODING SQL_ASCII");
-        Database encoded = server.getDatabase("padded_ascii");
-        encoded.execute(
-                "CREATE TABLE branch (id int PRIMARY KEY, city char(9)); INSERT INTO branch VALUES (1, 'Köln')");
-        try (LocalCluster other = new ClusterFixture(encoded).getCluster()) {
-            other.installRules("{offices: branch, rules: [{table: branch, all_offices: true}]}");
-            other.startRelay();
-            other.waitForOffices(List.of(other.startOffice("1", DatabaseKind.POSTGRESQL)));
-
-            String report = other.runHelperCommand("verify").stdout();
-
-            assertThat(report).contains("Office 1: ");
-            KnownIssue.expectFailure(
-                    "char(n) in a SQL_ASCII source", () -> assertThat(report).contains("Office 1: exact"));
-        }
     }
 
     private OfficeProcess startOffice(DatabaseKind kind, String address) {

@@ -130,7 +130,7 @@ final class ChangeStager implements AutoCloseable {
             }
         }
 
-        new JournalReader(context.source(), new RecordDecoder(definition.schema(), decoded), context.spillDirectory())
+        new JournalReader(context.source(), new RecordDecoder(definition, decoded), context.spillDirectory())
                 .readBatches(connection, List.of(end.horizon(), target.horizon()), batch -> {
                     hasPartialBatch = true;
                     discarded.forEach(reads::removeRelation);

@@ -71,6 +71,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     // Owned by the capture thread.
     private final ReadContext context;
+    private final OfficeRowTracker officeRowTracker;
     private String coveredSnapshot = "";
     private boolean requiresStandbys;
     private Duration clockPeriod = Duration.ZERO;
@@ -87,9 +88,14 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     public record Options(String readerName, Duration journalRetention, Path spillDirectory) {}
 
     /** {@code lockWaitListener} is told, on the capture thread, about a table lock for which that thread keeps waiting. */
-    public PostgresFeedSource(Source source, Options options, Consumer<SQLException> lockWaitListener) {
+    public PostgresFeedSource(
+            Source source,
+            Options options,
+            OfficeRowTracker officeRowTracker,
+            Consumer<SQLException> lockWaitListener) {
         this.source = source;
         this.options = options;
+        this.officeRowTracker = officeRowTracker;
         lease = new JournalLease(options.readerName(), options.journalRetention());
         maintainer = new JournalMaintainer(source, lease, options.journalRetention());
         triggerUpgrader = new TriggerUpgrader(source);
@@ -185,6 +191,8 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public SourceReader copySource(ChangeSink sink) throws SQLException {
+        // The rebuild ends the lease of these records.
+        officeRowTracker.trackHorizons(getConnection(), 0, Long.MAX_VALUE);
         lease.beginRebuild(getConnection());
         long startNanos = System.nanoTime();
         LongAdder rowCount = new LongAdder();
@@ -208,10 +216,11 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         });
         context.preemptions().resetWaitLimit();
         LOG.info("Copied {} rows in {} ms", rowCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        return createReader(
-                load.omittedRelations.isEmpty()
-                        ? load.point
-                        : copyOmittedRelations(sink, load.point, load.omittedRelations));
+        FeedPoint end = load.omittedRelations.isEmpty()
+                ? load.point
+                : copyOmittedRelations(sink, load.point, load.omittedRelations);
+        officeRowTracker.trackHorizons(getConnection(), 0, end.horizon().getNumber());
+        return createReader(end);
     }
 
     private static void beginRebuild(ChangeSink sink, FeedPoint point) {
@@ -293,6 +302,10 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         if (requiresStandbys) {
             SynchronousStandbys.awaitStandbys(getConnection());
         }
+    }
+
+    OfficeRowTracker getOfficeRowTracker() {
+        return officeRowTracker;
     }
 
     Connection getConnection() {

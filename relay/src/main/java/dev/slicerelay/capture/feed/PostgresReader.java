@@ -69,6 +69,7 @@ final class PostgresReader implements SourceReader {
             context.cancellationCheck().run();
             if (batch.reads().isEmpty()
                     && batch.horizon().getNumber() == point.horizon().getNumber() + 1) {
+                feed.getOfficeRowTracker().trackBatch(feed.getConnection(), batch);
                 consumer.acceptBatch(batch.horizon().position(), batch::emitChanges);
                 point = point.withHorizon(batch.horizon());
             }
@@ -98,6 +99,11 @@ final class PostgresReader implements SourceReader {
                     (mayEndAtNextHorizon && stager.isComplete()) || stager.completeChanges(feed.getConnection());
             FeedPoint end = stager.getEnd();
             feed.awaitStandbys();
+            feed.getOfficeRowTracker()
+                    .trackHorizons(
+                            feed.getConnection(),
+                            start.getNumber(),
+                            end.horizon().getNumber());
             if (!isComplete
                     || !consumer.offerBatch(
                             end.horizon().position(), end.state().policy(), stager::emitChanges)) {

@@ -8,6 +8,7 @@ import dev.slicerelay.capture.TableFingerprint;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.rules.Definition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the tuples of the journal query to images of one schema. Not thread-safe. */
 public final class RecordDecoder {
+    private final Definition definition;
     private final Schema schema;
     private final List<LeafRelation> relations;
     private final List<RecordLayouts> layouts;
@@ -36,14 +38,18 @@ public final class RecordDecoder {
     record ChangeRecord(int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage) {}
 
     /** Creates a decoder that omits the records of all relations but the keys of {@code layouts}. */
-    RecordDecoder(Schema schema, Map<LeafRelation, RecordLayouts> layouts) {
-        this(schema, List.copyOf(layouts.keySet()), List.copyOf(layouts.values()), new Long2IntOpenHashMap());
+    RecordDecoder(Definition definition, Map<LeafRelation, RecordLayouts> layouts) {
+        this(definition, List.copyOf(layouts.keySet()), List.copyOf(layouts.values()), new Long2IntOpenHashMap());
         relations.forEach(relation -> leafOfRelationId.put(relation.id(), leafOfRelationId.size()));
     }
 
     private RecordDecoder(
-            Schema schema, List<LeafRelation> relations, List<RecordLayouts> layouts, Long2IntMap leafOfRelationId) {
-        this.schema = schema;
+            Definition definition,
+            List<LeafRelation> relations,
+            List<RecordLayouts> layouts,
+            Long2IntMap leafOfRelationId) {
+        this.definition = definition;
+        schema = definition.schema();
         this.relations = relations;
         this.layouts = layouts;
         this.leafOfRelationId = leafOfRelationId;
@@ -57,12 +63,12 @@ public final class RecordDecoder {
             TableFingerprint.Leaf leaf = requireNonNull(table.leaves().get(relation.id()));
             layouts.put(relation, new RecordLayouts(leaf, leaf, table.labels()));
         }
-        return new RecordDecoder(point.definition().schema(), layouts);
+        return new RecordDecoder(point.definition(), layouts);
     }
 
     /** Returns a decoder for another thread. */
     RecordDecoder copyDecoder() {
-        return new RecordDecoder(schema, relations, layouts, leafOfRelationId);
+        return new RecordDecoder(definition, relations, layouts, leafOfRelationId);
     }
 
     List<LeafRelation> getRelations() {
@@ -87,6 +93,9 @@ public final class RecordDecoder {
             int leaf = leafOfRelationId.getOrDefault(tuple.relation(), -1);
             if (leaf < 0) {
                 continue;
+            }
+            if (relations.get(leaf).table() == definition.officesTable()) {
+                reads.addOfficeRecord();
             }
             if (tuple.oldRow() == null && tuple.newRow() == null) {
                 reads.requireCopy(relations.get(leaf), "one of its rows could not be journaled");

@@ -23,6 +23,16 @@ final class RequiredReads {
     private final Map<LeafRelation, String> probeSnapshots = new HashMap<>();
     private final Map<LeafRelation, Set<List<String>>> keys = new HashMap<>();
     private long keyBytes;
+    private volatile boolean hasOfficeRecord;
+
+    /** States that the batch has a record of the offices table, for {@link OfficeRowTracker}. */
+    void addOfficeRecord() {
+        hasOfficeRecord = true;
+    }
+
+    boolean hasOfficeRecord() {
+        return hasOfficeRecord;
+    }
 
     /** Requires a copy, which replaces the other reads of {@code relation}. */
     synchronized void requireCopy(LeafRelation relation, String reason) {

@@ -1,0 +1,129 @@
+package dev.slicerelay.system;
+
+import static dev.slicerelay.system.ClusterFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A token never receives the rows of another branch that takes its id, although no rule reaches the offices table. */
+class OfficeIdReuseTest {
+    private static final String INSERT_BRANCHES = "INSERT INTO branch (city, id) VALUES ";
+    private static final String REVEAL_CUSTOMER = "UPDATE customer SET name = 'secret'";
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final LocalCluster cluster = fixture.getCluster();
+    private final Database source = fixture.getSource();
+    private RelayProcess relay;
+    private Database office;
+
+    @BeforeEach
+    void startCluster() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        source.execute("""
+                CREATE TABLE branch (city text, id int PRIMARY KEY, loaded_at timestamptz DEFAULT clock_timestamp());
+                CREATE TABLE customer (id int PRIMARY KEY, branch_id int, name text);
+                INSERT INTO branch VALUES ('Leeds, "North"', 1), ('York', 2);
+                INSERT INTO customer VALUES (1, 1, 'own')""");
+        fixture.installRules("{offices: branch, rules: [{table: customer, office_column: branch_id}]}");
+        relay = cluster.startRelay();
+        office = cluster.startOffice("1", DatabaseKind.SQLITE).getDatabase();
+        fixture.awaitExactSlices();
+        office.execute("CREATE TABLE received (name text)");
+        office.execute(
+                "CREATE TRIGGER log_update AFTER UPDATE ON customer BEGIN INSERT INTO received VALUES (new.name); END");
+        office.execute(
+                "CREATE TRIGGER log_insert AFTER INSERT ON customer BEGIN INSERT INTO received VALUES (new.name); END");
+    }
+
+    @Test
+    void replacementInOneTransactionSuspendsToken() {
+        for (String replacement : List.of(
+                "DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1)",
+                "UPDATE branch SET id = 3 WHERE id = 1; UPDATE branch SET id = 1 WHERE id = 2",
+                "TRUNCATE branch;" + INSERT_BRANCHES + "('Hull', 1), ('York', 3)",
+                "DELETE FROM branch;" + INSERT_BRANCHES + "('York', 1), ('Hull', 3)",
+                "DELETE FROM branch; ALTER TABLE branch ADD note text;" + INSERT_BRANCHES + "('Bath', 1)")) {
+            source.execute("BEGIN;" + replacement + ";" + REVEAL_CUSTOMER + "; COMMIT");
+
+            requireSuspensionAndReinstate();
+        }
+    }
+
+    @Test
+    void replacementWhileNoRelayRunsSuspendsToken() {
+        for (boolean keepsStore : List.of(true, false)) {
+            relay.stop();
+            if (!keepsStore) {
+                FileTrees.deleteTree(relay.getDataDirectory());
+            }
+            source.execute("DELETE FROM branch WHERE id = 1");
+            source.execute(INSERT_BRANCHES + "('Hull " + keepsStore + "', 1);" + REVEAL_CUSTOMER);
+            relay.start();
+
+            requireSuspensionAndReinstate();
+        }
+    }
+
+    @Test
+    void tokenOfNewBranchIsNotSuspended() {
+        relay.stop();
+        source.execute("DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1)");
+        cluster.runHelperCommand("token", "create", "--office", "1").requireSuccess();
+        relay.start();
+        awaitEmptyOffice();
+
+        assertThat(fixture.readJson("token", "list").findValuesAsText("suspended"))
+                .containsExactly("true", "false");
+    }
+
+    @Test
+    void updatesAndReloadsKeepTokens() {
+        source.execute("UPDATE branch SET city = 'Leeds' WHERE id = 1");
+        for (String removal : List.of("DELETE FROM branch;", "TRUNCATE branch;")) {
+            String reload = INSERT_BRANCHES + "('Leeds', 1), ('York', 2)";
+            source.execute("BEGIN;" + removal + reload + "; COMMIT");
+            fixture.awaitExactSlices();
+            source.execute(removal);
+            awaitEmptyOffice();
+            source.execute(reload);
+            fixture.awaitExactSlices();
+        }
+        source.execute("BEGIN; TRUNCATE branch;" + INSERT_BRANCHES + "('LEEDS', 1), ('YORK', 2), ('HULL', 3); COMMIT");
+        fixture.awaitExactSlices();
+        source.execute(
+                "BEGIN; DELETE FROM branch;" + INSERT_BRANCHES + "('leeds', 1), ('york', 2), ('HULL', 3); COMMIT");
+        fixture.awaitExactSlices();
+
+        assertThat(fixture.readJson("token", "list").findValuesAsText("suspended"))
+                .containsExactly("false");
+    }
+
+    private void requireSuspensionAndReinstate() {
+        awaitEmptyOffice();
+        assertThat(office.queryRows("SELECT name FROM received")).doesNotContain("secret");
+        source.execute("UPDATE customer SET name = 'own'");
+        Polling.waitUntil(
+                "status names the suspension",
+                TIMEOUT,
+                () -> cluster.runHelperCommand("status").stdout().contains("token reinstate --office 1"));
+        cluster.runHelperCommand("token", "reinstate", "--office", "1").requireSuccess();
+        fixture.awaitExactSlices();
+        office.execute("DELETE FROM received");
+    }
+
+    private void awaitEmptyOffice() {
+        Polling.waitUntil("an empty office", TIMEOUT, () -> office.queryLong("SELECT count(*) FROM customer") == 0);
+    }
+}
