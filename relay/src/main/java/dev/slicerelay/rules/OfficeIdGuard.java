@@ -152,7 +152,7 @@ final class OfficeIdGuard {
         if (keepsText) {
             change = "a migration appears to have changed the ids in table " + table.getDisplayName();
         }
-        SortedSet<String> affectedIds = new TreeSet<>(keepsText ? List.of() : listAffectedOffices(rows));
+        Set<String> affectedIds = new TreeSet<>(keepsText ? List.of() : listAffectedOffices(rows));
         renumberedIds.forEach(id -> id.ifPresent(affectedIds::add));
         if (!affectedIds.isEmpty()) {
             throw new RulesException(

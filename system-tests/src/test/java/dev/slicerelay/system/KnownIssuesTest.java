@@ -11,7 +11,6 @@ import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
-import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
