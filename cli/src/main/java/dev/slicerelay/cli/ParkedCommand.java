@@ -10,9 +10,11 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -48,7 +50,7 @@ final class ParkedCommand {
             String resolvedId = officeId == null ? null : OfficeIds.resolveId(source, officeId);
             if (isJson()) {
                 JsonArrayWriter array = new JsonArrayWriter(getOutput());
-                OfficeExceptions.scanEntries(
+                var _ = scanEntries(
                         source,
                         resolvedId,
                         (office, entry) -> array.writeElement(new ListedEntry(
@@ -65,10 +67,32 @@ final class ParkedCommand {
             return ExitCode.OK;
         }
 
+        /** Returns whether each list has as many entries as its office reports, and names those that do not. */
+        private boolean scanEntries(
+                Source source, @Nullable String resolvedId, BiConsumer<String, ExceptionEntry> consumer)
+                throws SQLException {
+            Map<String, Long> reportedCounts = OfficeExceptions.readReportedCounts(source, resolvedId);
+            Map<String, Long> listedCounts = new HashMap<>();
+            OfficeExceptions.scanEntries(
+                    source, resolvedId, consumer.andThen((office, _) -> listedCounts.merge(office, 1L, Long::sum)));
+            boolean isCurrent = true;
+            for (Map.Entry<String, Long> reported : reportedCounts.entrySet()) {
+                long listedCount = listedCounts.getOrDefault(reported.getKey(), 0L);
+                if (listedCount != reported.getValue()) {
+                    isCurrent = false;
+                    getErrorOutput()
+                            .println("The list of office " + reported.getKey() + " is outdated: it has "
+                                    + Formats.formatCount(listedCount, "row") + ", and the office reports "
+                                    + Formats.formatNumber(reported.getValue()) + ".");
+                }
+            }
+            return isCurrent;
+        }
+
         private void printTable(Source source, @Nullable String resolvedId) throws SQLException {
             TextTable table = new TextTable("OFFICE", "TABLE", "KEY", "STATE", "REASON");
             AtomicLong entryCount = new AtomicLong();
-            OfficeExceptions.scanEntries(source, resolvedId, (office, entry) -> {
+            boolean isCurrent = scanEntries(source, resolvedId, (office, entry) -> {
                 if (entryCount.incrementAndGet() <= MAX_TEXT_ENTRY_COUNT) {
                     table.addRow(
                             office,
@@ -78,7 +102,11 @@ final class ParkedCommand {
                             entry.reason().replaceAll("\\s+", " "));
                 }
             });
-            getOutput().print(entryCount.get() == 0 ? "No rows are parked, held or retained.\n" : table.toString());
+            getOutput()
+                    .print(
+                            entryCount.get() == 0 && isCurrent
+                                    ? "No rows are parked, held or retained.\n"
+                                    : table.toString());
             if (entryCount.get() > MAX_TEXT_ENTRY_COUNT) {
                 getOutput()
                         .println("... and " + Formats.formatNumber(entryCount.get() - MAX_TEXT_ENTRY_COUNT)

@@ -6,6 +6,8 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,5 +37,18 @@ public final class OfficeExceptions {
             }
             connection.commit();
         }
+    }
+
+    /** Returns each office's reported number of exceptions. A long list reaches the source later than its count. */
+    public static Map<String, Long> readReportedCounts(Source source, @Nullable String officeId) throws SQLException {
+        Map<String, Long> counts = new LinkedHashMap<>();
+        try (Connection connection = source.getConnection()) {
+            for (PublishedState.OfficeRow office : PublishedState.readOffices(connection)) {
+                if (officeId == null || officeId.equals(office.id())) {
+                    counts.put(office.id(), office.report().countExceptions());
+                }
+            }
+        }
+        return counts;
     }
 }

@@ -13,8 +13,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,8 +30,8 @@ public final class OfficeWaiter {
     /** An office that has just started, or whose relay has just failed, needs this long to appear as connected. */
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(10);
 
-    /** An exception list follows its acknowledgement, and callers expect {@code parked list} to be current. */
-    private static final Duration EXCEPTION_LIST_TIMEOUT = Duration.ofSeconds(10);
+    /** The exception lists that can predate an acknowledgement: the stored one, and one that the office is sending. */
+    private static final int MAX_OUTDATED_LIST_COUNT = 2;
 
     /** An office that has not returned this long after an interruption does not delay later calls. */
     private static final Duration MAX_INTERRUPTION_AGE = Duration.ofMinutes(1);
@@ -37,6 +40,9 @@ public final class OfficeWaiter {
 
     private final boolean allConnected;
     private final Set<String> awaitedIds;
+    /** The exception lists of each office that were stored since it applied the target. */
+    private final Map<String, Set<Integer>> observedListIds = new HashMap<>();
+
     private Position target;
     private boolean isTargetFinal;
 
@@ -73,7 +79,8 @@ public final class OfficeWaiter {
 
     /**
      * Waits for {@code officeIds} or, if it is empty, for each office that is running at any time during the wait. An
-     * office counts as running while it recovers from a failure, shutdown or rebuild of its relay.
+     * office counts as running while it recovers from a failure, shutdown or rebuild of its relay. Callers expect
+     * {@code parked list} to be current afterwards, so the wait includes the offices' exception lists.
      */
     public static Outcome waitForOffices(
             Source source, List<String> officeIds, Duration timeout, Consumer<Outcome> progress)
@@ -81,17 +88,14 @@ public final class OfficeWaiter {
         long startNanos = System.nanoTime();
         OfficeWaiter waiter = new OfficeWaiter(source, Horizons.appendHorizon(source), officeIds);
         waiter.announceTarget();
-        Duration lastIncomplete = Duration.ZERO;
         while (true) {
             waiter.followActivation();
             Outcome outcome = waiter.readOutcome();
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             boolean finished;
             if (outcome.complete()) {
-                finished = waiter.exceptionListsCurrent
-                        || elapsed.minus(lastIncomplete).compareTo(EXCEPTION_LIST_TIMEOUT) > 0;
+                finished = waiter.exceptionListsCurrent;
             } else {
-                lastIncomplete = elapsed;
                 finished = outcome.pending().isEmpty()
                         ? waiter.hasConnectionTimedOut()
                         : outcome.pending().equals(outcome.paused());
@@ -177,7 +181,7 @@ public final class OfficeWaiter {
                     && report.current().horizon() >= target.horizon()
                     && history.containsPosition(report.current())) {
                 applied.add(office.id());
-                exceptionListsCurrent &= !office.connected() || report.listedCount() == report.countExceptions();
+                exceptionListsCurrent &= !office.connected() || isExceptionListCurrent(office);
             }
         }
         List<String> pending = Stream.concat(
@@ -191,5 +195,13 @@ public final class OfficeWaiter {
                 skipped,
                 pending.stream().filter(id -> policy.getPause(id).paused()).toList(),
                 pendingDefinition);
+    }
+
+    /** The counts need never agree while refusals continue, but a list that began after the target includes it. */
+    private boolean isExceptionListCurrent(PublishedState.OfficeRow office) {
+        SessionReport report = office.report();
+        Set<Integer> listIds = observedListIds.computeIfAbsent(office.id(), _ -> new HashSet<>());
+        listIds.add(report.listId());
+        return report.listedCount() == report.countExceptions() || listIds.size() > MAX_OUTDATED_LIST_COUNT;
     }
 }

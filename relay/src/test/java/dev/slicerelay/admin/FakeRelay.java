@@ -42,17 +42,12 @@ public final class FakeRelay implements RelayOperations {
 
     /** Sets the session of office 1. */
     public void setSession(Position position, long rowCount, String error, Warning... warnings) {
-        sessions = List.of(new SessionStatus(
-                "1",
-                1,
-                SessionStatus.Phase.LIVE,
-                new OfficeReport(position, rowCount, 0, 0, 0, List.of(), false, error, List.of(warnings)),
-                position,
-                0,
-                0,
-                0,
-                0,
-                0));
+        setSession(new OfficeReport(position, rowCount, 0, 0, 0, List.of(), false, error, List.of(warnings)));
+    }
+
+    public void setSession(OfficeReport report) {
+        sessions =
+                List.of(new SessionStatus("1", 1, SessionStatus.Phase.LIVE, report, report.position(), 0, 0, 0, 0, 0));
     }
 
     public void removeSession() {

@@ -11,6 +11,7 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
@@ -154,6 +155,33 @@ final class StatePublisherTest {
     }
 
     @Test
+    void waitIncludesASlowExceptionList() throws Exception {
+        reportParkedRows(2);
+        long listNanos = System.nanoTime() + Duration.ofSeconds(12).toNanos();
+
+        OfficeWaiter.Outcome outcome = OfficeWaiter.waitForOffices(source, List.of(), TIMEOUT, _ -> {
+            if (System.nanoTime() - listNanos > 0) {
+                storePage(publisher, true, true, "first", "second");
+            }
+        });
+
+        assertThat(outcome.complete()).isTrue();
+        assertThat(readReasons()).containsExactly("first", "second");
+    }
+
+    @Test
+    void waitEndsWhileExceptionsKeepChanging() throws Exception {
+        reportParkedRows(2);
+        long startNanos = System.nanoTime();
+
+        OfficeWaiter.Outcome outcome =
+                OfficeWaiter.waitForOffices(source, List.of(), TIMEOUT, _ -> storePage(publisher, true, true, "first"));
+
+        assertThat(outcome.complete()).isTrue();
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+    }
+
+    @Test
     void waitIncludesAnOfficeWhoseRelayIsRebuilding() throws Exception {
         relay.setReady(false);
         relay.removeSession();
@@ -241,5 +269,21 @@ final class StatePublisherTest {
 
     private void waitForOffice(Predicate<OfficeStatus> condition) {
         await().atMost(TIMEOUT).until(this::readOffice, condition);
+    }
+
+    private void reportParkedRows(long parkedCount) throws SQLException {
+        Position position = Horizons.appendHorizon(source);
+        // The reported horizon exceeds the one that a wait appends.
+        relay.setSession(new OfficeReport(
+                new Position(position.epoch(), 1_000, position.createdMicros()),
+                2,
+                parkedCount,
+                0,
+                0,
+                List.of(),
+                false,
+                "",
+                List.of()));
+        waitForOffice(office -> office.rowCount() == 2);
     }
 }
