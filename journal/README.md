@@ -217,3 +217,22 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [A write to a new column was lost in a table with a virtual column](bug-virtual-column-old-snapshot.md)
 - [A virtual column's value was truncated](bug-virtual-column-truncated.md)
 - [A relay with a wiped directory failed every large delivery](bug-wiped-directory-idle-source.md)
+- [A restart after `accept-history` locked out an office](bug-acceptance-lost-after-restart.md)
+- [A local trigger that sorted between the action guards blocked updates](bug-action-guard-trigger-name.md)
+- [`char(n)` of a `SQL_ASCII` source differed at a PostgreSQL office](bug-byte-padded-text.md)
+- [A relay's checkpoint failed on a slow disk](bug-checkpoint-on-slow-disk.md)
+- [No dry run after restoring a dump of 0.1.0](bug-dry-run-after-first-release-dump.md)
+- [A NOT VALID check made a change of key clear local values](bug-key-change-not-valid-check.md)
+- [A moved value outweighed a copied key](bug-key-copy-evidence.md)
+- [A change of key left local foreign keys on the wrong column](bug-key-copy-foreign-keys.md)
+- [A local view, index or type with a new table's name stopped an office](bug-local-object-name.md)
+- [A lock after a rewrite stops deliveries](bug-lock-after-rewrite.md)
+- [A migration in SQLite checked local foreign keys too early](bug-migration-checks-local-key-early.md)
+- [`parked list` was empty after `wait`](bug-parked-list-after-wait.md)
+- [A row under a placeholder key was not recognized when it returned](bug-placeholder-return.md)
+- [A referenced value could not pass to another row](bug-referenced-value-swap.md)
+- [A rewrite or a swap renumbered the offices unnoticed](bug-renumbered-offices.md)
+- [In SQLite, local values stayed with the text of an enum key](bug-sqlite-enum-key.md)
+- [`status` did not show two pauses of a pending change](bug-status-omits-pending-pauses.md)
+- [A migration beside an unrelated `pg_restore` stopped all deliveries](bug-unrelated-restore-stops-deliveries.md)
+- [A row with no UTF-8 form stayed parked without that column](bug-untranslatable-column-removed.md)

@@ -1,11 +1,9 @@
 # Side effects of fixes that are still open
 
-Independent testers (models) found each while reviewing the fix. No repair has been tried yet. Each fix stays, because the bug that it ended was worse.
+Independent testers (models) found each while reviewing the fix. Each fix stays, because the bug that it ended was worse. None has a test yet.
 
-- **A deferred local foreign key in SQLite.** A migration now enforces local foreign keys, but after each row, deferred ones too. It should check those at the commit. Test: `SqliteExtensionMigrationTest.migrationParksRowWhoseTriggerNeedsADeferredKey`.
-- **A foreign key that is dropped beside an unrelated `pg_restore`.** Any session of that name marks the catalog as a restore's, and only `init` clears the mark. Test: `KnownIssuesTest.keyDroppedBesideUnrelatedRestoreStopsDeliveries`.
-- **An untranslatable row whose column is removed.** The mark is on the whole image, and removing a column reads no row. Relays should copy the table then, as they do for a virtual column. Test: `KnownIssuesTest.untranslatableRowStaysParkedWithoutItsColumn`.
-- **Changes of key.** Pairing rows one by one ranks a unique key above the evidence of a copy, gives a retained or indistinguishable row a placeholder that detaches local foreign keys, moves such a key to a new column that only happens to be equal, and fills the new column with one `UPDATE` that a `NOT VALID` check can refuse. Version 0.2.0 passes these cases, but cleared or misplaced a whole table's local values beside one parked row. Test: `OpenLocalObjectIssuesTest`.
-- **The action guard** counts the writes between its triggers `Q_…` and `R_…`, and a user's trigger can sort between them. Same test class, which also shows a gap that predates the fixes: a type with a new table's name. A swap of referenced values that the tester found stuck did not show in a first test on PostgreSQL with `ON UPDATE CASCADE`.
-- **Renumbered office ids.** The guard reads a converted column as both the old and the new id, and knows only followed keys. Test: `OfficeIdGuardTest.refusesConversionThatRenumbersIds`.
-- **A restart after `accept-history`.** An office adopts the relay's acceptance at Welcome, before it has committed anything of that history. No test yet.
+- **A deletion beside a rewrite of the offices table.** `record_office_table` deletes the vanished `office_row` instead of marking it, so a later row with that id serves the old token. Version 0.2.0 serves it too.
+- **Many updates of the offices table.** With 299,200 in one transaction, `track_office_rows` exceeds its timeout and starts again. Nothing had arrived after 125 s.
+- **A shifted unique column of the offices table.** `find_moved_offices` takes a tie for a move, even if the id column was not altered.
+- **An invalid SQLite view during a change of key** makes the office fail with "has no column id_retired_retired". The cause is not traced.
+- **A dropped foreign key restarts transfers.** The end of the guard's wait counts as a `resume`, which discards the transfer.
