@@ -22,6 +22,10 @@ final class ErasureScheduler {
         erased &= rowCount == 0;
     }
 
+    boolean isOfficeAbsent() {
+        return officeAbsent;
+    }
+
     /** Call it after a delivery, and after a retry, which may remove retained rows. */
     void eraseIfDue() {
         if (officeAbsent && (!erased || erasedExceptionVersion != database.getExceptionVersion())) {

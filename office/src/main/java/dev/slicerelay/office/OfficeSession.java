@@ -328,12 +328,20 @@ public final class OfficeSession implements AutoCloseable {
                 receiver.discardTransfer();
             }
             Welcomed welcomed = requireWelcomed();
+            if (retries.isInPass()) {
+                // A commit during the comparison would otherwise erase what the pass has removed so far.
+                erasure.eraseIfDue();
+            }
             comparisons.openComparison(request, welcomed.schema(), welcomed.link());
         }
         comparisons.submitQuery(request.query());
     }
 
     private void runRetryStep() {
+        if (erasure.isOfficeAbsent() && comparisons.isComparing()) {
+            // The erasure that follows a retry would close the comparison's snapshot. The step stays due.
+            return;
+        }
         retries.runStep(getNowMillis(), report.countExceptions());
         Map<String, Long> resolvedCounts = database.pollResolvedCounts();
         if (!resolvedCounts.isEmpty()) {

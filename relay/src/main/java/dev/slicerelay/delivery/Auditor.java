@@ -190,6 +190,10 @@ final class Auditor {
         ledger = successor;
     }
 
+    boolean isAuditing() {
+        return audit != null;
+    }
+
     /** Abandons the audit in progress, and queues its requests again. The caller ends the office's comparison. */
     void cancelAudit() {
         Audit current = audit;

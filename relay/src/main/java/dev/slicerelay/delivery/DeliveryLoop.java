@@ -63,6 +63,10 @@ final class DeliveryLoop {
     private final DeliveryGate gate;
     private final DeliveryPacer pacer;
     private final Auditor auditor;
+
+    /** Whether this connection's last commit told the office that it has no row at the source. */
+    private boolean isAbsenceCommitted;
+
     private final FreshnessChecks freshnessChecks = new FreshnessChecks();
     private final long connectionHorizon;
 
@@ -431,6 +435,12 @@ final class DeliveryLoop {
         if (closeLinkIfPaused(transfer)) {
             return;
         }
+        if (transfer.getSlot() == Slices.NOT_FOUND && !isAbsenceCommitted && auditor.isAuditing()) {
+            // The office's erasure will close its snapshot. After NewSchema, unlike EndComparison, it requests the
+            // audit again.
+            auditor.cancelAudit();
+            link.send(new Message.NewSchema(ledger.getSchema()));
+        }
         boolean mayOmitValues = !schema.needsMigration() && runtime.getNanos() - omissionStartNanos >= 0;
         Message.Begin begin = transfer.beginAt(spooledChunkCount, connectionHorizon, mayOmitValues);
         phase = transfer.getPhase();
@@ -484,7 +494,8 @@ final class DeliveryLoop {
         } else if (transfer.isComplete()) {
             currentThrottle.releaseTurn();
             committedPosition = sliceWithheld.test(ledger) ? Position.NONE : transfer.getTarget();
-            link.send(new Message.Commit(committedPosition, transfer.getSlot() == Slices.NOT_FOUND));
+            isAbsenceCommitted = transfer.getSlot() == Slices.NOT_FOUND;
+            link.send(new Message.Commit(committedPosition, isAbsenceCommitted));
             lastCommitNanos = runtime.getNanos();
             enterState(new AwaitingAck(transfer));
         } else if (transfer.needsCatchUp()) {
