@@ -36,8 +36,7 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
                     + " 'slicerelay accept-history --dry-run' compares its rows");
         }
         if (ledger.findTablesToCompare(position).stream().anyMatch(tables) && hasUnlistedRows()) {
-            return Optional.of("office " + officeId + " has not applied a change of tables or keys,"
-                    + " so the relay cannot list its rows");
+            return Optional.of(describeMissedChange());
         }
         boolean isLogged = PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), (table, key) -> {
             if (tables.test(table)) {
@@ -48,6 +47,21 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
                 ? Optional.empty()
                 : Optional.of("the relay's log does not reach back to horizon " + position.horizon() + " of office "
                         + officeId + "; the office will be reconciled when it connects");
+    }
+
+    /** Returns the reason if the office holds more than the {@code listedCount} rows of all tables, as after a table's removal. */
+    Optional<String> checkRowCount(long listedCount) throws SQLException {
+        return FleetStatus.read(source)
+                .findOffice(officeId)
+                .filter(office -> !position.equals(Position.NONE)
+                        && position.horizon() < ledger.getHead().horizon()
+                        && office.position().equals(position)
+                        && office.rowCount() > listedCount + office.retainedCount())
+                .map(_ -> describeMissedChange());
+    }
+
+    private String describeMissedChange() {
+        return "office " + officeId + " has not applied a change of tables or keys, so the relay cannot list its rows";
     }
 
     private boolean awaitPosition() {

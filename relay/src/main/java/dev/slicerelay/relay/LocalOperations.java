@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Answers operators from this process's replica and sessions. */
@@ -93,6 +94,10 @@ final class LocalOperations implements RelayOperations {
         List<Table> tables = ledger.getSchema().tables();
         long[] rowCounts = new long[tables.size()];
         scanLedger(ledger, officeId, position, _ -> true, (table, _) -> rowCounts[table]++);
+        requireKnownRows(
+                officeId,
+                () -> new HeldKeyScanner(source, ledger, officeId, position)
+                        .checkRowCount(LongStream.of(rowCounts).sum()));
         Map<String, Long> result = new LinkedHashMap<>();
         for (int table = 0; table < rowCounts.length; table++) {
             result.put(tables.get(table).getDisplayName(), rowCounts[table]);
@@ -148,12 +153,21 @@ final class LocalOperations implements RelayOperations {
             Position position,
             IntPredicate tables,
             PastSliceScanner.KeyConsumer consumer) {
+        requireKnownRows(
+                officeId, () -> new HeldKeyScanner(source, ledger, officeId, position).scanKeys(tables, consumer));
+    }
+
+    /** A call of {@link HeldKeyScanner}, which returns why the office's rows are unknown. */
+    @FunctionalInterface
+    private interface ScannerCall {
+        Optional<String> call() throws SQLException;
+    }
+
+    private static void requireKnownRows(String officeId, ScannerCall scannerCall) {
         try {
-            new HeldKeyScanner(source, ledger, officeId, position)
-                    .scanKeys(tables, consumer)
-                    .ifPresent(reason -> {
-                        throw new IllegalStateException(reason);
-                    });
+            scannerCall.call().ifPresent(reason -> {
+                throw new IllegalStateException(reason);
+            });
         } catch (SQLException e) {
             throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
         }

@@ -46,6 +46,26 @@ class LedgerReportTest {
     }
 
     @Test
+    void ledgerRefusesOfficeThatStillHoldsRemovedTable() {
+        source.execute("CREATE TABLE unit AS SELECT 1 AS id");
+        OfficeProcess offline =
+                fixture.startCluster(DatabaseKind.SQLITE, RULES + "  - {table: unit, all_offices: true}\n");
+        List<OfficeProcess> online = List.of(cluster.startOffice("2", DatabaseKind.SQLITE));
+        offline.stop();
+
+        base.installRules(RULES, "--allow-removal");
+        base.awaitExactSlices(online);
+        CommandResult result = cluster.runHelperCommand("ledger", "--office", "1");
+        assertThat(result.exitStatus()).as(result.stdout()).isOne();
+        assertThat(result.stderr()).contains("has not applied a change of tables or keys");
+
+        offline.start();
+        base.awaitExactSlices();
+        assertThat(base.readJson("ledger", "--office", "1").path("rowCount").asLong())
+                .isEqualTo(4);
+    }
+
+    @Test
     void ledgerRefusesPositionOfAnotherHistory() {
         base.allowWarning(FaultWarnings.FOREIGN_HISTORY);
         OfficeProcess office = fixture.startCluster(DatabaseKind.SQLITE, RULES);
