@@ -5,7 +5,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
 
 /**
- * While open, ends the process with the cause when a platform thread dies. A node that lacks a thread would otherwise look
+ * While open, ends the process with the cause when a thread dies. A node that lacks a thread would otherwise look
  * healthy. It halts, because a graceful stop could wait for a lock that the thread held, and nodes survive a kill.
  */
 final class ThreadFailureHandler implements AutoCloseable {
@@ -13,11 +13,6 @@ final class ThreadFailureHandler implements AutoCloseable {
 
     ThreadFailureHandler() {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
-            if (thread.isVirtual()) {
-                // It serves one request, and no other thread depends on it.
-                LOG.error("A request has failed", failure);
-                return;
-            }
             try {
                 LOG.error("Exiting, because thread {} has failed: {}", thread.getName(), failure.toString(), failure);
             } finally {

@@ -46,6 +46,7 @@ final class CertificateSelector {
             protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
                 SslHandler handler = context.newHandler(allocator, handshakeExecutor);
                 handler.setHandshakeTimeoutMillis(NO_HANDSHAKE_TIMEOUT);
+                channel.pipeline().addLast(new CloseTimeoutHandler());
                 return handler;
             }
         };

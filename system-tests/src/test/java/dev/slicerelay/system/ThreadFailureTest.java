@@ -10,21 +10,25 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node never runs on without one of its threads. */
 class ThreadFailureTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
-    @Test
-    void relayExitsWithErrorThatEndsItsCaptureThread(@TempDir Path directory) throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(strings = {"capture", "virtual"})
+    void relayExitsWithErrorThatEndsItsThread(String threadName, @TempDir Path directory)
+            throws IOException, InterruptedException {
         ShopSchema.install(fixture);
         Path logFile = directory.resolve("relay.log");
         Process relay = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-DfailingThread=" + threadName,
                         "-cp",
                         System.getProperty("java.class.path"),
                         FailingMain.class.getName(),
@@ -38,13 +42,13 @@ class ThreadFailureTest {
             assertThat(relay.waitFor(ClusterFixture.TIMEOUT)).isTrue();
             assertThat(relay.exitValue()).isOne();
             assertThat(FileTrees.readText(logFile))
-                    .contains("thread capture has failed: java.lang.InternalError: injected");
+                    .contains("thread " + threadName + " has failed: java.lang.InternalError: injected");
         } finally {
             relay.destroyForcibly();
         }
     }
 
-    /** Runs the command line, and makes the capture thread's first log message throw an error. */
+    /** Runs the command line, and makes the capture thread's first log message throw an error, there or on a virtual thread. */
     static final class FailingMain {
         private FailingMain() {}
 
@@ -54,7 +58,14 @@ class ThreadFailureTest {
                 @Override
                 public void println(String line) {
                     if (Thread.currentThread().getName().equals("capture") && !hasFailed.getAndSet(true)) {
-                        throw new InternalError("injected");
+                        Runnable fail = () -> {
+                            throw new InternalError("injected");
+                        };
+                        if ("virtual".equals(System.getProperty("failingThread"))) {
+                            Thread.ofVirtual().name("virtual").start(fail);
+                        } else {
+                            fail.run();
+                        }
                     }
                     super.println(line);
                 }
