@@ -37,7 +37,6 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
     private @Nullable OfficeDatabase database;
     private OfficeState state = OfficeState.EMPTY;
     private boolean wasCompared;
-    private boolean wasErased;
     private boolean hidesAuditRequests;
 
     private record Backup(OfficeFile.Snapshot snapshot, OfficeState state, Set<RowId> editedRows) {}
@@ -149,11 +148,9 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
         }
     }
 
-    /** Returns whether {@code error} is empty, injected, or that of a comparison which an erasure has ended. */
+    /** Returns whether {@code error} is empty or injected. */
     boolean isExpectedError(String error) {
-        return error.isEmpty()
-                || error.equals(INJECTED_FAILURE)
-                || (wasErased && error.equals("the comparison is closed"));
+        return error.isEmpty() || error.equals(INJECTED_FAILURE);
     }
 
     private static Position failCommit() {
@@ -240,7 +237,6 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
 
     @Override
     public void eraseRemovedValues() {
-        wasErased = true;
         getDatabase().eraseRemovedValues();
     }
 

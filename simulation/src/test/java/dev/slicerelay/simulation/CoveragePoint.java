@@ -44,18 +44,5 @@ enum CoveragePoint {
     RELAY_FOUND_DAMAGE,
     BATCH_OF_SEVERAL_HORIZONS,
     OPERATOR_AUDIT,
-    LEDGER_LISTING;
-
-    /** Returns the number of seeds that are nearly certain to reach this point. */
-    int getRequiredSeedCount() {
-        return switch (this) {
-            case CATCH_UP_FROM_REOPENED_LOG,
-                    COMPARISON_BUCKET_SPLIT,
-                    COMPARISON_RESTARTED_AFTER_REVOCATION,
-                    SPILLED_SPOOL,
-                    REPAIRED_LOCAL_EDIT,
-                    RELAY_FOUND_DAMAGE -> 500;
-            default -> 60;
-        };
-    }
+    LEDGER_LISTING
 }

@@ -7,6 +7,7 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.testkit.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,9 +20,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +68,19 @@ final class OfficeFile {
             exceptions.put(id, ExceptionEntry.State.valueOf((String) values[2]));
             rows.compute(id, (_, _) -> (byte[]) values[3]);
         }
-        return new OfficeState(readPosition(), schema, storedRows, rows, exceptions);
+        return new OfficeState(readPosition(), schema, storedRows, rows, exceptions, readRetiredRows(schema));
+    }
+
+    private Set<RowId> readRetiredRows(Schema schema) {
+        Set<RowId> rows = new HashSet<>();
+        for (Object[] values : queryRows(
+                "SELECT table_index, row_key, (SELECT local_definition FROM _slicerelay_schema)"
+                        + " FROM _slicerelay_exception WHERE table_index >= ?",
+                schema.tables().size())) {
+            Table table = SchemaCodec.decodeSchema((byte[]) values[2]).getTable((Integer) values[0]);
+            rows.add(RowId.fromKey(table, (byte[]) values[1]));
+        }
+        return rows;
     }
 
     private Position readPosition() {

@@ -27,15 +27,17 @@ import java.util.stream.Stream;
  *
  * @param storedRows the rows in its replicated tables
  * @param rows {@code storedRows}, as they would be if every parked, held and retained change were applied
+ * @param retiredRows the retained rows of tables that are no longer replicated
  */
 record OfficeState(
         Position position,
         Schema schema,
         Map<RowId, byte[]> storedRows,
         Map<RowId, byte[]> rows,
-        Map<RowId, ExceptionEntry.State> exceptions) {
+        Map<RowId, ExceptionEntry.State> exceptions,
+        Set<RowId> retiredRows) {
     static final OfficeState EMPTY =
-            new OfficeState(Position.NONE, new Schema(0, List.of(), List.of()), Map.of(), Map.of(), Map.of());
+            new OfficeState(Position.NONE, new Schema(0, List.of(), List.of()), Map.of(), Map.of(), Map.of(), Set.of());
 
     /** Returns the stored rows that violate a foreign key constraint. */
     Set<RowId> findOrphans() {
@@ -90,7 +92,8 @@ record OfficeState(
                                 + (exceptions.containsKey(id)
                                         ? " " + exceptions.get(id) + " " + formatRow(id, rows)
                                         : ""))
-                        .collect(Collectors.joining("; "));
+                        .collect(Collectors.joining("; "))
+                + " retired " + retiredRows;
     }
 
     private String formatRow(RowId id, Map<RowId, byte[]> images) {

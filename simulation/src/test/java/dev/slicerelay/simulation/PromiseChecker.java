@@ -38,6 +38,7 @@ final class PromiseChecker {
     void recordHeldRows(OfficeState state) {
         wire.addKnownRows(state.rows().keySet());
         wire.addKnownRows(state.storedRows().keySet());
+        wire.addKnownRows(state.retiredRows());
     }
 
     void recordEdits(Set<RowId> rows) {
@@ -78,7 +79,7 @@ final class PromiseChecker {
         requirePromise(
                 mayRefuse
                         || after.exceptions().entrySet().stream()
-                                .allMatch(entry -> wire.wasRetired(entry.getKey())
+                                .allMatch(entry -> before.retiredRows().contains(entry.getKey())
                                         || (hasStaleRows && entry.getValue() == ExceptionEntry.State.RETAINED)),
                 () -> "P5: nothing explains " + after.exceptions());
         if (!before.position().equals(Position.NONE)) {
@@ -94,7 +95,7 @@ final class PromiseChecker {
                 CoveragePoint.MIGRATION_WITH_EXCEPTIONS);
         editedRows.removeIf(
                 id -> !differences.contains(id) && !after.exceptions().containsKey(id));
-        wire.recordCommit(before, after.schema());
+        wire.recordCommit();
         wire.addKnownRows(editedRows);
     }
 
@@ -120,7 +121,7 @@ final class PromiseChecker {
         for (RowId child : after.findChildrenOfPendingRows(Set.of())) {
             requirePromise(
                     after.findVersion(after.storedRows(), child).equals(before.findVersion(before.storedRows(), child))
-                            || wire.wasRetired(child)
+                            || before.retiredRows().contains(child)
                             || isParentAppended(child, changes, after),
                     () -> "P5: " + child + " was written without its declared parent at " + after.position());
         }

@@ -3,6 +3,7 @@ package dev.slicerelay.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
@@ -105,8 +106,10 @@ final class Simulation implements AutoCloseable {
             assertThat(keys).doesNotHaveDuplicates().allMatch(past.getSlice(office.id)::containsKey);
             SourceState head = source.getState(store.ledger().getHead());
             assertThat(past.getSlice(office.id).keySet())
-                    .filteredOn(id -> head.keepsTableSince(past, id.tableId()))
-                    .allMatch(keys::contains);
+                    .as("rows that the ledger omits without a refusal")
+                    .filteredOn(id -> !keys.contains(id))
+                    .allMatch(id -> !head.keepsTableSince(past, id.tableId())
+                            && isOmissionDetected(store.ledger(), position, id.tableId()));
             environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
         }
         // The assertion runs as an event of its own, because the future would catch its failure.
@@ -119,6 +122,13 @@ final class Simulation implements AutoCloseable {
                         environment.recordCoverage(CoveragePoint.OPERATOR_AUDIT);
                     }
                 }));
+    }
+
+    /** Returns whether the ledger command compares its listing with the office's row count, and so refuses an incomplete one. */
+    private static boolean isOmissionDetected(Ledger ledger, Position position, long tableId) {
+        int tableIndex =
+                ledger.getSchema().tables().stream().map(Table::id).toList().indexOf(tableId);
+        return tableIndex < 0 || ledger.findTablesToCompare(position).get(tableIndex);
     }
 
     private void checkConvergence() {

@@ -12,9 +12,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -22,13 +24,14 @@ import org.junit.jupiter.api.io.TempDir;
  * -Dsimulation.trace} prints every event, and {@code -Dsimulation.threads=T} runs T seeds at once.
  */
 class SimulationTest {
-    private static final int DEFAULT_SEED_COUNT = 60;
+    private static final int DEFAULT_SEED_COUNT = 300;
     private static final int THREAD_COUNT = Integer.getInteger("simulation.threads", 3);
 
     @TempDir
     Path directory;
 
     @Test
+    @Timeout(value = 50, unit = TimeUnit.MINUTES)
     void promisesHoldUnderFaults() throws InterruptedException {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         int seedCount = Integer.getInteger("simulation.seeds", DEFAULT_SEED_COUNT);
@@ -54,9 +57,9 @@ class SimulationTest {
             failures.forEach(summary::addSuppressed);
             throw summary;
         }
-        assertThat(CoveragePoint.values())
-                .filteredOn(point -> seedCount >= point.getRequiredSeedCount())
-                .allMatch(coverage::containsKey);
+        if (seedCount >= DEFAULT_SEED_COUNT) {
+            assertThat(coverage).containsOnlyKeys(CoveragePoint.values());
+        }
     }
 
     @Test

@@ -20,9 +20,6 @@ final class WireChecker {
     /** The rows that the office has held or received since its last commit. */
     private final Set<RowId> knownRows = new HashSet<>();
 
-    /** The rows that the office had when their table stopped being replicated. It may have refused their deletes. */
-    private final Set<RowId> retiredRows = new HashSet<>();
-
     /** The keys that the office has derived for a new table from the rows of an earlier table with the same name. */
     private final Set<RowId> inheritedRows = new HashSet<>();
 
@@ -41,10 +38,6 @@ final class WireChecker {
         connectionStateIndex = source.getIssuedStates().size() - 1;
     }
 
-    boolean wasRetired(RowId id) {
-        return retiredRows.contains(id);
-    }
-
     void addKnownRows(Set<RowId> rows) {
         knownRows.addAll(rows);
     }
@@ -53,11 +46,9 @@ final class WireChecker {
         inheritedRows.add(id);
     }
 
-    void recordCommit(OfficeState before, Schema schema) {
+    void recordCommit() {
         knownRows.clear();
-        before.storedRows().keySet().stream()
-                .filter(id -> Images.findTable(schema, id.tableId()).isEmpty())
-                .forEach(retiredRows::add);
+        inheritedRows.clear();
     }
 
     /** Returns whether the last delivery that began can continue on another connection. */
@@ -114,7 +105,7 @@ final class WireChecker {
     private boolean isKnown(OfficeState state, RowId id) {
         return inheritedRows.contains(id)
                 || knownRows.contains(id)
-                || retiredRows.contains(id)
+                || state.retiredRows().contains(id)
                 || state.rows().containsKey(id)
                 || state.storedRows().containsKey(id);
     }
