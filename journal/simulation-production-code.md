@@ -16,8 +16,8 @@ neither renamed columns nor added tables.
 The feed hides an exception of its sink behind a rebuild, and a session hides one behind a reconnect. Either fails a seed unless
 a disk was damaged. So does a session that a definition change ends.
 
-A seed takes about 1.3 core-seconds, so the suite runs 60 instead of 300. Six rare coverage points are required only of runs
-with 500 seeds or more. Time windows, keyless tables, pauses and PostgreSQL offices are not simulated.
+A seed takes about 1.3 core-seconds, so the suite ran 60 instead of 300. Six rare coverage points were required only of runs
+with 500 seeds or more. [Both are undone](restored-checks.md). Time windows, keyless tables, pauses and PostgreSQL offices are not simulated.
 
 ## Bugs
 
@@ -37,7 +37,7 @@ The bug with the new office was rare because nearly all offices existed at the f
 Most early failures were wrong guesses in the checker. A held row may have an older pending version, or the first of two versions
 in a resumed transfer. A declared parent may appear only in a transfer's appended part. A table that returns keeps its refused
 deletes, and one that takes another's name inherits its rows. An erasure ends an open audit with an error and a reconnect,
-which the checker accepts.
+which the checker accepted. [That was a bug](bug-erasure-fails-audit.md).
 
 ## Runs
 

@@ -31,6 +31,9 @@ checksum-only clients. Nine offices in ten lose rows at one instant. Lag covers 
 | 405,000 | 0.8 s | 0.69 s | 0.89 s |
 | 2,025,000 | 3.9 s | 3.3 s | 3.8 s |
 
+The scenario was written with 3,000 rows for each office in the larger expiry. d809837e halved that to 1,500 and gave the insert more time
+to reach the offices. So 4,050,000 rows have no recorded measurement.
+
 The larger expiry misses the limits of 1 s and 2 s. Uninvolved offices waited as long as the others, about 2 µs for each row, which suggests
 that they wait for the relay to finish that one batch. It was not profiled.
 

@@ -21,6 +21,9 @@ public final class FaultWarnings {
             "terminating connection due to",
             "the database system is");
 
+    /** A pause of a relay has outlasted a timeout of its connection to the source. */
+    public static final String UNPUBLISHED_STATE = "Cannot publish the relay's state";
+
     public static final String FOREIGN_HISTORY = "rejected the session \\(FOREIGN_HISTORY\\)";
 
     public static final String DAMAGED_RELAY_DISK =

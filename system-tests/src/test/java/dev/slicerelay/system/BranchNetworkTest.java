@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.RelayProcess;
@@ -28,7 +29,6 @@ class BranchNetworkTest {
     @Test
     void loadsAtTheLimitedRateAndFailsOverThroughAProxy() throws IOException {
         ShopSchema.install(fixture);
-        fixture.allowWarning("relay");
         List<RelayProcess> relays = List.of(cluster.startRelay(), cluster.startRelay());
         Map<String, Integer> ports = Map.of(
                 RELAY_NAMES.get(0),
@@ -54,6 +54,8 @@ class BranchNetworkTest {
             boolean usesFirst =
                     log.lastIndexOf("connected to relay first") > log.lastIndexOf("connected to relay second");
             RelayProcess current = relays.get(usesFirst ? 0 : 1);
+            fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, office);
+            fixture.allowWarningFromNow(FaultWarnings.UNPUBLISHED_STATE, current);
             current.pause();
             fixture.commitSql("DELETE FROM customer WHERE id >= 1010");
             fixture.awaitExactSlices();

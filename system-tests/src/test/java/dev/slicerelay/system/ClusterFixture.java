@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.cli.Main;
+import dev.slicerelay.testkit.AllowedWarnings;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.Diagnostics;
 import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.Queries;
@@ -31,11 +34,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.opentest4j.TestAbortedException;
 
@@ -45,7 +48,7 @@ import org.opentest4j.TestAbortedException;
  * <p>After the test it fails on a warning that {@link #allowWarning} did not allow, on a node that exited by itself,
  * and on any state of an observed office that was not its slice after one of the recorded commits.
  */
-public final class ClusterFixture implements AfterEachCallback {
+public final class ClusterFixture implements AfterTestExecutionCallback, AfterEachCallback {
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(40);
@@ -53,12 +56,11 @@ public final class ClusterFixture implements AfterEachCallback {
     private final Database source;
     private final LocalCluster cluster;
     private final Map<OfficeProcess, OfficeObserver> observers = new LinkedHashMap<>();
-    /** An office may start before its relay is ready. */
-    private final List<Pattern> allowedWarnings =
-            new ArrayList<>(List.of(Pattern.compile(FaultWarnings.RELAY_NOT_READY)));
+    private final AllowedWarnings allowedWarnings = new AllowedWarnings();
 
     private @Nullable CommitRecorder recorder;
     private String rulesText = "";
+    private String diagnosticsLine = "";
 
     /** Creates a cluster on a new database of the shared server. */
     public ClusterFixture() {
@@ -70,6 +72,8 @@ public final class ClusterFixture implements AfterEachCallback {
         // C2 takes a third of a short-lived relay's CPU time.
         Launcher launcher = Launcher.fromSystemProperty().withJavaOption("-XX:TieredStopAtLevel=1");
         cluster = LocalCluster.create(launcher, ClusterFixture::runInProcess, source);
+        // An office may start before its relay is ready.
+        allowWarning(FaultWarnings.RELAY_NOT_READY);
     }
 
     /** Saves the start of a JVM, which costs 1 to 2 s of CPU time for each command, unless the launcher is another build's. */
@@ -98,7 +102,14 @@ public final class ClusterFixture implements AfterEachCallback {
 
     /** Allows log warnings in which {@code regex} is found. */
     public void allowWarning(String regex) {
-        allowedWarnings.add(Pattern.compile(regex));
+        allowedWarnings.allowAlways(_ -> true, regex);
+    }
+
+    /** Allows {@code nodes} to log warnings in which {@code regex} is found, from now on. */
+    public AllowedWarnings.Allowance allowWarningFromNow(String regex, NodeProcess... nodes) {
+        // Successive processes with one name share a log.
+        List<String> names = Stream.of(nodes).map(NodeProcess::getName).toList();
+        return allowedWarnings.allowFromNow(node -> names.contains(node.getName()), regex);
     }
 
     /** Runs {@code init}, for the first time or as a rule change. */
@@ -207,9 +218,25 @@ public final class ClusterFixture implements AfterEachCallback {
         }
     }
 
+    /** Precedes the test's own clean-up, which may stop its servers. */
+    @Override
+    public void afterTestExecution(ExtensionContext context) {
+        if (hasFailed(context) && diagnosticsLine.isEmpty()) {
+            diagnosticsLine = Diagnostics.saveState(cluster);
+        }
+    }
+
+    private static boolean hasFailed(ExtensionContext context) {
+        return context.getExecutionException()
+                .filter(failure -> !(failure instanceof TestAbortedException))
+                .isPresent();
+    }
+
     @Override
     public void afterEach(ExtensionContext context) {
         try (cluster) {
+            // JUnit skips that callback after a failed set-up.
+            afterTestExecution(context);
             observers.values().forEach(OfficeObserver::close);
             List<String> problems = new ArrayList<>();
             for (OfficeProcess office : observers.keySet()) {
@@ -217,11 +244,8 @@ public final class ClusterFixture implements AfterEachCallback {
                         .violations());
             }
             problems.addAll(cluster.findNodeFailures(allowedWarnings));
-            boolean hasFailed = context.getExecutionException()
-                    .filter(failure -> !(failure instanceof TestAbortedException))
-                    .isPresent();
-            if (!problems.isEmpty() || hasFailed) {
-                throw new AssertionError(String.join("\n", problems) + cluster.formatLogTails());
+            if (!problems.isEmpty() || hasFailed(context)) {
+                throw new AssertionError(String.join("\n", problems) + diagnosticsLine + cluster.formatLogTails());
             }
         }
     }

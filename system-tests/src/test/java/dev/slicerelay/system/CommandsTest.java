@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -26,10 +27,9 @@ final class CommandsTest {
     @Test
     void statusAndWaitFollowNodesThatStop() {
         ShopSchema.install(fixture);
-        fixture.allowWarning("relay");
         assertOutput(1, "No office is connected", "wait", "--timeout", "1s");
         RelayProcess relay = cluster.startRelay();
-        cluster.startOffice("1", DatabaseKind.SQLITE);
+        OfficeProcess first = cluster.startOffice("1", DatabaseKind.SQLITE);
         OfficeProcess second = cluster.startOffice("2", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
         assertThat(readStates("offices")).containsExactly("live", "live", "never_connected");
@@ -48,6 +48,7 @@ final class CommandsTest {
                         .lines())
                 .containsExactly("3");
 
+        fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, first);
         relay.pause();
         waitForStates("relays", "down");
         relay.kill();
@@ -61,15 +62,15 @@ final class CommandsTest {
     @Test
     void gracefulShutdownMovesOfficesToAnotherRelay() {
         ShopSchema.install(fixture);
-        fixture.allowWarning("relay");
         cluster.startRelay();
         cluster.startRelay();
-        cluster.startOffice("1", DatabaseKind.SQLITE);
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
         waitForStates("relays", "ready", "ready");
         int index = cluster.getRelayAddresses()
                 .indexOf(fixture.readJson("status").at("/offices/0/relay").asText());
 
+        fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, office);
         assertThat(cluster.getRelays().get(index).stop()).isZero();
         fixture.commitSql("DELETE FROM customer WHERE id = 7");
         fixture.awaitExactSlices();

@@ -34,9 +34,6 @@ class CredentialRestoreTest {
 
     @BeforeEach
     void installSchema() {
-        fixture.allowWarning(FaultWarnings.LOST_DATABASE);
-        fixture.allowWarning(FaultWarnings.LOST_RELAY);
-        fixture.allowWarning("revoked|accept-history");
         ShopSchema.install(fixture);
     }
 
@@ -50,10 +47,12 @@ class CredentialRestoreTest {
                     + ",127.0.0.1:" + server.getPort() + "/source?user=postgres"));
             OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
             fixture.awaitExactSlices();
+            fixture.allowWarningFromNow("revoked|" + FaultWarnings.LOST_RELAY, office, relay);
             runCommand("token", "revoke", "--office", "1");
             assertThat(office.awaitExit()).isOne();
 
             relay.kill();
+            allowRestoreWarnings();
             server.crash();
             standby.promote();
             Database promoted = standby.getDatabase("source");
@@ -106,7 +105,6 @@ class CredentialRestoreTest {
 
     @Test
     void newInstallationRestoresNothing() {
-        fixture.allowWarning("wrong relay identity");
         createBackup();
         cluster.startRelay();
         OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -121,6 +119,7 @@ class CredentialRestoreTest {
         cluster.createAllTokens();
         OfficeProcess stagingOffice = cluster.startOffice("2", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
+        fixture.allowWarningFromNow("wrong relay identity", office);
         office.start();
 
         Polling.waitUntil(
@@ -177,6 +176,7 @@ class CredentialRestoreTest {
 
     /** Returns the office's new token, which the relay has read back from the source. */
     private Token rotateCredentials(OfficeProcess office) {
+        fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, office);
         runCommand("certificate", "rotate");
         runCommand("token", "rotate", "--all");
         Polling.waitUntil(
@@ -203,7 +203,16 @@ class CredentialRestoreTest {
         server.restart();
     }
 
+    private void allowRestoreWarnings() {
+        cluster.getRelays()
+                .forEach(relay ->
+                        fixture.allowWarningFromNow(FaultWarnings.LOST_DATABASE + "|revoked|accept-history", relay));
+        cluster.getOffices()
+                .forEach(office -> fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY + "|accept-history", office));
+    }
+
     private void restoreBackup() {
+        allowRestoreWarnings();
         server.crash();
         FileTrees.copyTree(backup, server.getDataDirectory());
         server.restart();

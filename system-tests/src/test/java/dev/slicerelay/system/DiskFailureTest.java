@@ -87,6 +87,33 @@ class DiskFailureTest {
         fixture.awaitExactSlices();
     }
 
+    /**
+     * A read of a mapped file beyond its end raises the same error as a failed disk. The JVM may deliver it after the read has
+     * returned, so the relay either rebuilds its store or exits with the cause.
+     */
+    @Test
+    void relayRebuildsOrExitsWhenMappedFilesAreTruncated() {
+        fixture.allowWarningFromNow(
+                FaultWarnings.DAMAGED_RELAY_DISK
+                        + "|InternalError|MalformedDataException|could not decode its input|is missing or shorter than",
+                relay);
+        listImageFiles().forEach(file -> FileTrees.writeText(file, ""));
+        fixture.commitSql("UPDATE customer SET name = name || '+'");
+        Polling.waitUntil(
+                "the delivery or the relay's exit",
+                ClusterFixture.TIMEOUT,
+                () -> !relay.isAlive()
+                        || office.getDatabase().queryLong("SELECT count(*) FROM customer WHERE name LIKE '%+'") > 0);
+
+        if (!relay.isAlive()) {
+            assertThat(relay.awaitExit()).isOne();
+            assertThat(relay.readLog()).containsPattern("thread \\S+ has failed: java.lang.InternalError");
+            relay.start();
+        }
+        fixture.startObservedOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+    }
+
     @Test
     void relayRebuildsWipedDirectoryWhileSourceIsIdle() throws IOException {
         fixture.allowWarning("is missing or shorter than|Cannot read log segment");

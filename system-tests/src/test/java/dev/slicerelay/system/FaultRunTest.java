@@ -25,6 +25,8 @@ class FaultRunTest {
                     "--scenario=../testkit/scenarios/wholesale",
                     "--output=" + output,
                     "--data=" + data,
+                    // The suite's options turn C2 off, which relays use in production.
+                    "--java-options=",
                     "--seed=1",
                     "--faults=20",
                     "--failovers=1",

@@ -47,17 +47,17 @@ class OfficeClosureTest {
 
     @BeforeEach
     void startCluster() {
-        fixture.allowWarning(FaultWarnings.LOST_RELAY);
         ShopSchema.install(fixture);
         fixture.commitSql(CLOSE_OFFICE + ";" + OPEN_OFFICE);
         relay = cluster.startRelay();
         office = cluster.startOffice("3", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
+        fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, office);
     }
 
     @Test
     void waitSucceedsOnlyAfterErasureEvenIfOfficeIsKilledBeforeIt() throws IOException, SQLException {
-        fixture.allowWarning("Cannot update the office database");
+        fixture.allowWarningFromNow("Cannot update the office database", office);
         office.getDatabase()
                 .execute("CREATE TABLE note (customer_id REFERENCES customer); INSERT INTO note VALUES (1001)");
         try (Connection reader = office.getDatabase().connect()) {

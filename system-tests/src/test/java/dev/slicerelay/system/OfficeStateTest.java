@@ -13,7 +13,9 @@ import dev.slicerelay.protocol.Token;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.RelayProcess;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The state and lag that {@code status} shows, and their effect on {@code wait} and {@code verify}. */
 final class OfficeStateTest {
     private static final Duration QUIET_PERIOD = Duration.ofSeconds(4);
+    private static final String DATABASE_FAILURE = "Cannot (open|update) the office database";
     private static final int SOCKET_TIMEOUT_MILLIS = 60_000;
 
     @RegisterExtension
@@ -41,7 +44,6 @@ final class OfficeStateTest {
     @Test
     void lagIsTheAgeOfTheOldestChangeThatTheOfficeLacks() {
         ShopSchema.install(fixture);
-        fixture.allowWarning("relay");
         RelayProcess relay = cluster.startRelay();
         TcpProxy link = cluster.startProxy(relay.getPort());
         OfficeProcess office = cluster.startOffice(
@@ -66,6 +68,7 @@ final class OfficeStateTest {
         // The restarted relay no longer has the office's horizon in memory.
         relay.stop();
         relay.start();
+        fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, office);
         link.setBandwidth(2_000);
         office.start();
         long minLagMillis = computeAgeMillis(commitNanos);
@@ -84,12 +87,12 @@ final class OfficeStateTest {
         fixture.commitSql("CREATE TABLE branch (id integer PRIMARY KEY); INSERT INTO branch VALUES (1), (2);"
                 + "CREATE TABLE note (id integer PRIMARY KEY, branch_id integer)");
         fixture.installRules("{offices: branch, rules: [{table: note, office_column: branch_id}]}");
-        fixture.allowWarning("branch_id");
         cluster.createAllTokens();
-        cluster.startRelay();
+        RelayProcess relay = cluster.startRelay();
         cluster.startOffice("1", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
 
+        fixture.allowWarningFromNow("branch_id", relay);
         fixture.commitSql("INSERT INTO note VALUES (1, 1); ALTER TABLE note DROP branch_id");
 
         waitForState("1", "paused");
@@ -110,13 +113,13 @@ final class OfficeStateTest {
     @Test
     void failingOfficeIsSkippedOnlyAfterItHasStopped() {
         ShopSchema.install(fixture);
-        fixture.allowWarning("Cannot (open|update) the office database");
         cluster.startRelay();
         cluster.startOffice("1", DatabaseKind.SQLITE);
         OfficeProcess office = cluster.startOffice("2", DatabaseKind.POSTGRESQL);
         fixture.awaitExactSlices();
         long rowCount = waitForState("2", "live").path("rowCount").asLong();
 
+        fixture.allowWarningFromNow(DATABASE_FAILURE, office);
         String databaseName =
                 office.getDatabase().queryRows("SELECT current_database()").getFirst();
         fixture.getSource().execute("ALTER DATABASE " + databaseName + " ALLOW_CONNECTIONS false");
@@ -134,6 +137,7 @@ final class OfficeStateTest {
 
         office.kill();
         OfficeProcess starting = cluster.startOffice("3", office.getDatabase(), cluster.getRelayAddresses());
+        fixture.allowWarningFromNow(DATABASE_FAILURE, starting);
         waitForState("3", "failing");
         starting.kill();
         waitForState("2", "disconnected");
@@ -169,7 +173,6 @@ final class OfficeStateTest {
     @Test
     void twoProcessesWithOneOfficeIdAreReported() {
         ShopSchema.install(fixture);
-        fixture.allowWarning("another connection|Lost the connection");
         cluster.startRelay();
         OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
         RelayProcess otherRelay = cluster.startRelay();
@@ -180,6 +183,8 @@ final class OfficeStateTest {
         assertThat(fixture.readJson("status", "--state", "duplicated").path("offices"))
                 .isEmpty();
 
+        fixture.allowWarningFromNow(
+                "another connection|Lost the connection", cluster.getNodes().toArray(NodeProcess[]::new));
         Database copy = Database.ofSqliteFile(cluster.getDirectory().resolve("copy.db"));
         for (String relayAddress :
                 List.of(otherRelay.getAddress(), cluster.getRelayAddresses().getFirst())) {

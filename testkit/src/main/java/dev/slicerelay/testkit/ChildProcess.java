@@ -55,11 +55,17 @@ public final class ChildProcess {
 
     /** Returns the exit status. Kills the process if it is still running after {@code timeout}. */
     public int awaitExit(Duration timeout) {
+        waitForExit(timeout);
+        kill();
+        return process.exitValue();
+    }
+
+    /** Returns whether the process has exited within {@code timeout}. */
+    boolean waitForExit(Duration timeout) {
         process.onExit()
                 .completeOnTimeout(process, timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
-        kill();
-        return process.exitValue();
+        return !process.isAlive();
     }
 
     /** Sends SIGKILL and waits for the exit. */

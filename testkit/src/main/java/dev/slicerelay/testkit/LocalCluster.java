@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
         this.logDirectory = logDirectory;
         this.isTemporary = isTemporary;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        Diagnostics.setCurrentCluster(this);
     }
 
     /** Creates an empty cluster in a temporary directory, which {@link #close} deletes. */
@@ -68,6 +68,10 @@ public final class LocalCluster implements AutoCloseable {
 
     public Path getDirectory() {
         return directory;
+    }
+
+    Path getDiagnosticsDirectory() {
+        return isTemporary ? Path.of(directory + "-diagnostics") : logDirectory.resolve("diagnostics");
     }
 
     public List<RelayProcess> getRelays() {
@@ -193,7 +197,8 @@ public final class LocalCluster implements AutoCloseable {
         awaitedOffices.forEach(office -> arguments.addAll(List.of("--office", office.getOfficeId())));
         CommandResult result = runHelperCommand(arguments.toArray(String[]::new));
         if (result.exitStatus() != 0) {
-            throw new IllegalStateException("wait failed: " + result.stdout() + result.stderr() + formatLogTails());
+            throw new IllegalStateException("wait failed: " + result.stdout() + result.stderr()
+                    + Diagnostics.saveState(this) + formatLogTails());
         }
     }
 
@@ -204,14 +209,11 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
-    /** Lists the nodes that exited by themselves, and the log warnings that match none of {@code allowedWarnings}. */
-    public List<String> findNodeFailures(List<Pattern> allowedWarnings) {
+    /** Lists the nodes that exited by themselves, and the log warnings that {@code allowedWarnings} does not cover. */
+    public List<String> findNodeFailures(AllowedWarnings allowedWarnings) {
         List<String> failures = new ArrayList<>(findUnexpectedExits());
         for (NodeProcess node : getNodes()) {
-
-            node.readWarnings().stream()
-                    .filter(line -> allowedWarnings.stream()
-                            .noneMatch(pattern -> pattern.matcher(line).find()))
+            allowedWarnings.findUnexpectedWarnings(node).stream()
                     .limit(MAX_REPORTED_WARNINGS)
                     .forEach(line -> failures.add("Unexpected warning of " + node.getName() + ": " + line));
         }

@@ -18,7 +18,7 @@ public class NodeProcess implements AutoCloseable {
     private final String name;
     private final List<String> command;
     private final Path logFile;
-    private @Nullable ChildProcess process;
+    private volatile @Nullable ChildProcess process;
     private boolean exitedUnexpectedly;
 
     /** Creates a node that is not running yet. */
@@ -55,9 +55,15 @@ public class NodeProcess implements AutoCloseable {
         return awaitExit();
     }
 
-    /** Waits for the process to exit by itself and returns the exit status; kills it after two minutes. */
+    /** Waits for the process to exit by itself and returns the exit status; after two minutes, logs an error and kills it. */
     public synchronized int awaitExit() {
-        int exitStatus = getProcess().awaitExit(STOP_TIMEOUT);
+        if (!getProcess().waitForExit(STOP_TIMEOUT)) {
+            FileTrees.appendLine(
+                    logFile,
+                    "ERROR " + name + " did not exit within " + STOP_TIMEOUT.toSeconds() + " s"
+                            + Diagnostics.saveCurrentState());
+        }
+        int exitStatus = getProcess().awaitExit(Duration.ZERO);
         process = null;
         return exitStatus;
     }
@@ -87,6 +93,12 @@ public class NodeProcess implements AutoCloseable {
 
     public long getPid() {
         return getProcess().getPid();
+    }
+
+    /** Returns the id of the running process. Unlike {@link #getPid}, it does not wait for a {@link #stop} on another thread. */
+    OptionalLong findPid() {
+        ChildProcess current = process;
+        return current != null && current.isAlive() ? OptionalLong.of(current.getPid()) : OptionalLong.empty();
     }
 
     /** Returns the resident set size on Linux; empty if the process is not running. */

@@ -9,13 +9,13 @@ public final class Polling {
 
     private Polling() {}
 
-    /** Returns once {@code condition} is true; throws with {@code description} after {@code timeout}. */
+    /** Returns once {@code condition} is true; saves {@link Diagnostics} and throws with {@code description} after {@code timeout}. */
     public static void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IllegalStateException(
-                        "Timed out after " + timeout.toSeconds() + " s waiting until " + description);
+                throw new IllegalStateException("Timed out after " + timeout.toSeconds() + " s waiting until "
+                        + description + Diagnostics.saveCurrentState());
             }
             sleep(INTERVAL);
         }

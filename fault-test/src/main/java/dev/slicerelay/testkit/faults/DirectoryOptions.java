@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Where a role keeps its files. */
+/** Where a role keeps its files, and how it starts its nodes. */
 final class DirectoryOptions {
     @Option(
             names = "--output",
@@ -22,13 +22,21 @@ final class DirectoryOptions {
             description = "Holds databases and relay disks (default: OUTPUT/data).")
     private @Nullable Path dataDirectory;
 
+    @Option(
+            names = "--java-options",
+            paramLabel = "OPTIONS",
+            description = "JVM options of the nodes (default: SLICERELAY_JAVA_OPTS).")
+    private @Nullable String javaOptions;
+
     Path getDataDirectory() {
         return dataDirectory == null ? outputDirectory.resolve("data") : dataDirectory;
     }
 
     LocalCluster createCluster(Database source) {
+        Launcher base = Launcher.fromSystemProperty();
         // The deliveries of a scenario are far smaller than the default size of a page merge.
-        Launcher launcher = Launcher.fromSystemProperty().withJavaOption("-Dslicerelay.minMergedRows=1");
+        Launcher launcher = (javaOptions == null ? base : new Launcher(base.script(), javaOptions))
+                .withJavaOption("-Dslicerelay.minMergedRows=1");
         return LocalCluster.create(launcher, source, getDataDirectory(), outputDirectory);
     }
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.testkit.faults;
 
+import dev.slicerelay.testkit.AllowedWarnings;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -18,8 +20,6 @@ import java.util.random.RandomGenerator;
 
 /** The faults that can be injected on one machine. */
 final class FaultCatalog {
-    static final String BIT_FLIP = "relay disk bit flip";
-
     private static final int MAX_FLIPPED_BITS = 8;
 
     private FaultCatalog() {}
@@ -31,12 +31,16 @@ final class FaultCatalog {
                 new InjectableFault(role + " pause", node.getName(), false, _ -> node.pause(), node::resume));
     }
 
-    static List<InjectableFault> listDiskFaults(RelayProcess relay) {
+    /** Only a bit flip explains a damaged file. The relay may read that file, or a backup of it, at any later time. */
+    static List<InjectableFault> listDiskFaults(RelayProcess relay, AllowedWarnings allowedWarnings) {
         Path disk = relay.getDataDirectory();
         return List.of(
                 createRestartFault("relay disk wipe", relay, _ -> FileTrees.deleteTree(disk)),
                 createRestartFault("relay disk rollback", relay, _ -> swapWithBackup(disk)),
-                createRestartFault(BIT_FLIP, relay, random -> flipRandomBits(disk, random)));
+                createRestartFault("relay disk bit flip", relay, random -> {
+                    allowedWarnings.allowFromNow(relay::equals, FaultWarnings.DAMAGED_RELAY_DISK);
+                    flipRandomBits(disk, random);
+                }));
     }
 
     static InjectableFault createFileRollbackFault(OfficeProcess office, OfficeObserver observer) {

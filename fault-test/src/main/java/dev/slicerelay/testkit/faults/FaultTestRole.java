@@ -1,7 +1,7 @@
 package dev.slicerelay.testkit.faults;
 
+import dev.slicerelay.testkit.AllowedWarnings;
 import dev.slicerelay.testkit.Database;
-import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -9,12 +9,8 @@ import dev.slicerelay.testkit.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -54,19 +50,8 @@ abstract class FaultTestRole implements Callable<Integer> {
     }
 
     /** Fails the run for each node that exited by itself or logged a warning that no injected fault explains. */
-    static void checkNodes(LocalCluster cluster, RunReport report) {
-        List<String> expectedWarnings = new ArrayList<>(
-                List.of(FaultWarnings.RELAY_NOT_READY, FaultWarnings.LOST_RELAY, FaultWarnings.LOST_DATABASE));
-        // A kill or a power loss alone must never leave a damaged file.
-        if (report.getCount(FaultInjector.KIND_COUNTER_PREFIX + FaultCatalog.BIT_FLIP) > 0) {
-            expectedWarnings.add(FaultWarnings.DAMAGED_RELAY_DISK);
-        }
-        if (Stream.of(SourceFailover.Kind.SPLIT_BRAIN, SourceFailover.Kind.LOST_COMMITS)
-                .anyMatch(kind -> report.getCount(FaultInjector.KIND_COUNTER_PREFIX + kind.label) > 0)) {
-            expectedWarnings.add(FaultWarnings.FOREIGN_HISTORY);
-        }
-        cluster.findNodeFailures(expectedWarnings.stream().map(Pattern::compile).toList())
-                .forEach(report::addFailure);
+    static void checkNodes(LocalCluster cluster, AllowedWarnings allowedWarnings, RunReport report) {
+        cluster.findNodeFailures(allowedWarnings).forEach(report::addFailure);
     }
 
     static String addDefaultPort(String address, String port) {

@@ -12,4 +12,12 @@ import java.util.random.RandomGenerator;
  * @param heal removes the cause, and leaves recovery to the product
  */
 record InjectableFault(
-        String kind, String targetName, boolean endsProcess, Consumer<RandomGenerator> begin, Runnable heal) {}
+        String kind, String targetName, boolean endsProcess, Consumer<RandomGenerator> begin, Runnable heal) {
+    InjectableFault withHooks(Runnable beforeBegin, Runnable afterHeal) {
+        Consumer<RandomGenerator> runHook = _ -> beforeBegin.run();
+        return new InjectableFault(kind, targetName, endsProcess, runHook.andThen(begin), () -> {
+            heal.run();
+            afterHeal.run();
+        });
+    }
+}

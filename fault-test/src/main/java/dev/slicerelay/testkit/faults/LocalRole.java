@@ -1,5 +1,6 @@
 package dev.slicerelay.testkit.faults;
 
+import dev.slicerelay.testkit.AllowedWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.PostgresServer;
@@ -15,7 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -63,6 +66,7 @@ final class LocalRole extends FaultTestRole {
     private boolean soak;
 
     private final List<InjectableFault> faults = new ArrayList<>();
+    private final AllowedWarnings allowedWarnings = new AllowedWarnings();
     private final List<TcpProxy> sourceProxies = new ArrayList<>();
     private final Deque<SourceFailover.Kind> pendingFailovers = new ArrayDeque<>();
 
@@ -79,13 +83,21 @@ final class LocalRole extends FaultTestRole {
                 LocalCluster cluster = directories.createCluster(
                         writerProxy.routeDatabase(SourceServers.getDatabase(servers.getNewest())));
                 ObservedOffices offices = new ObservedOffices(cluster, report)) {
-            faults.add(FaultCatalog.createCrashFault(SOURCE_NAME, servers::getNewest));
-            faults.add(FaultCatalog.createCrashFault("office database", offices::getOfficeServer));
+            addFaults(
+                    List.of(FaultCatalog.createCrashFault(SOURCE_NAME, servers::getNewest)),
+                    WarningScope.SOURCE_OUTAGE,
+                    WarningScope.RELAY_OUTAGE);
+            addFaults(
+                    List.of(FaultCatalog.createCrashFault("office database", offices::getOfficeServer)),
+                    WarningScope.forDatabaseConnection(WarningScope::isPostgresOffice),
+                    WarningScope.forRelayConnection(WarningScope::isPostgresOffice));
             try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, cluster, report)) {
                 cluster.createAllTokens();
                 workload.startWriters();
+                Runnable endStartup = WarningScope.beginFault(allowedWarnings, WarningScope.RELAY_OUTAGE);
                 startRelays(cluster, servers.getNewest());
                 startOffices(cluster, offices, workload.getOfficeIds());
+                endStartup.run();
                 selectFaults(cluster);
                 SourceFailover failover = new SourceFailover(
                         servers,
@@ -98,7 +110,17 @@ final class LocalRole extends FaultTestRole {
             }
             report.logEvent("writes and faults have ended");
             offices.checkPromises(servers.openBranches());
-            checkNodes(cluster, report);
+            checkNodes(cluster, allowedWarnings, report);
+        }
+    }
+
+    /** Adds {@code newFaults}, each of which explains the warnings of {@code scopes} until nodes must have recovered from it. */
+    private void addFaults(List<InjectableFault> newFaults, WarningScope... scopes) {
+        for (InjectableFault fault : newFaults) {
+            Queue<Runnable> endActions = new ConcurrentLinkedQueue<>();
+            faults.add(fault.withHooks(
+                    () -> endActions.add(WarningScope.beginFault(allowedWarnings, scopes)),
+                    () -> endActions.remove().run()));
         }
     }
 
@@ -109,9 +131,13 @@ final class LocalRole extends FaultTestRole {
             RelayProcess relay = cluster.startRelay(
                     proxy.routeDatabase(SourceServers.getDatabase(server)),
                     retention.formatArguments().toArray(String[]::new));
-            faults.addAll(FaultCatalog.listProcessFaults("relay", relay));
-            faults.addAll(FaultCatalog.listDiskFaults(relay));
-            faults.addAll(FaultCatalog.listLinkFaults("source link", relay.getName(), List.of(proxy)));
+            WarningScope lostSource = WarningScope.forDatabaseConnection(relay::equals);
+            addFaults(FaultCatalog.listProcessFaults("relay", relay), lostSource, WarningScope.RELAY_OUTAGE);
+            addFaults(FaultCatalog.listDiskFaults(relay, allowedWarnings), WarningScope.RELAY_OUTAGE);
+            addFaults(
+                    FaultCatalog.listLinkFaults("source link", relay.getName(), List.of(proxy)),
+                    lostSource,
+                    WarningScope.RELAY_OUTAGE);
         }
     }
 
@@ -126,14 +152,19 @@ final class LocalRole extends FaultTestRole {
             }
             OfficeProcess office = offices.startOffice(
                     officeId, proxies.stream().map(TcpProxy::getAddress).toList());
-            faults.addAll(FaultCatalog.listProcessFaults("office", office));
-            faults.addAll(FaultCatalog.listLinkFaults("office link", office.getName(), proxies));
+            WarningScope lostRelay = WarningScope.forRelayConnection(office::equals);
+            addFaults(
+                    FaultCatalog.listProcessFaults("office", office),
+                    lostRelay,
+                    WarningScope.forDatabaseConnection(office::equals));
+            addFaults(FaultCatalog.listLinkFaults("office link", office.getName(), proxies), lostRelay);
             if (office.getDatabase().isSqlite()) {
-                faults.add(FaultCatalog.createFileRollbackFault(office, offices.getObserver(office)));
+                addFaults(
+                        List.of(FaultCatalog.createFileRollbackFault(office, offices.getObserver(office))), lostRelay);
             }
         }
-        proxiesByRelay.forEach(
-                (relay, proxies) -> faults.addAll(FaultCatalog.listLinkFaults("relay link", relay.getName(), proxies)));
+        proxiesByRelay.forEach((relay, proxies) -> addFaults(
+                FaultCatalog.listLinkFaults("relay link", relay.getName(), proxies), WarningScope.RELAY_OUTAGE));
     }
 
     private void selectFaults(LocalCluster cluster) {
@@ -167,10 +198,18 @@ final class LocalRole extends FaultTestRole {
         int otherFaultCount = otherFaults.isEmpty() ? 0 : concurrency - 1;
         report.logEvent(kind.label);
         report.addCount(FaultInjector.KIND_COUNTER_PREFIX + kind.label, 1);
+        Runnable endFailover = kind == SourceFailover.Kind.SWITCHOVER
+                ? WarningScope.beginFault(allowedWarnings, WarningScope.SOURCE_OUTAGE, WarningScope.RELAY_OUTAGE)
+                : WarningScope.beginFault(
+                        allowedWarnings,
+                        WarningScope.SOURCE_OUTAGE,
+                        WarningScope.RELAY_OUTAGE,
+                        WarningScope.FOREIGN_HISTORY);
         failover.runFailover(
                 kind,
                 () -> new FaultInjector(otherFaults, otherFaultCount, seeds, offices::countObservedStates, report),
-                offices::checkConvergence);
+                offices::checkActivation);
+        endFailover.run();
     }
 
     private void injectFaults(
@@ -195,7 +234,7 @@ final class LocalRole extends FaultTestRole {
                             report,
                             () -> isComplete.getAsBoolean() || report.getCount(FaultInjector.COUNTER) >= roundEnd);
                 }
-                offices.checkConvergence();
+                offices.checkActivation();
                 if (!report.hasFailed() && !pendingFailovers.isEmpty()) {
                     runNextFailover(failover, seeds, offices, report);
                 }

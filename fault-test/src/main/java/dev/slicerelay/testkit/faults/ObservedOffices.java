@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.Diagnostics;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.PostgresServer;
@@ -75,8 +76,8 @@ final class ObservedOffices implements AutoCloseable {
                 .sum();
     }
 
-    /** Checks that every office applies, in time, what has committed so far. Faults must have healed. */
-    void checkConvergence() {
+    /** Checks that every office applies, in time, what has committed so far, and returns whether it has. Faults must have healed. */
+    boolean checkConvergence() {
         long startNanos = System.nanoTime();
         List<String> arguments = new ArrayList<>(List.of("wait", "--timeout", CONVERGENCE_TIMEOUT));
         observers.keySet().forEach(office -> arguments.addAll(List.of("--office", office.getOfficeId())));
@@ -86,8 +87,14 @@ final class ObservedOffices implements AutoCloseable {
         report.recordMaximum("milliseconds to converge, at most", millis);
         if (wait.exitStatus() != 0) {
             report.addFailure("The offices did not converge within " + CONVERGENCE_TIMEOUT + ": " + wait.stdout()
-                    + wait.stderr());
+                    + wait.stderr() + Diagnostics.saveState(cluster));
         }
+        return wait.exitStatus() == 0;
+    }
+
+    /** As {@link #checkConvergence}, while writers run. Rules and foreign keys that were replaced before it then stop counting. */
+    void checkActivation() {
+        CommitRecorder.requireActivation(cluster.getSource(), this::checkConvergence);
     }
 
     /** Checks convergence, every observed state and the final state. Writes and faults must have ended. */

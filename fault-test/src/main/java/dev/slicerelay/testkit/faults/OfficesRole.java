@@ -41,7 +41,7 @@ final class OfficesRole extends FaultTestRole {
             report.logEvent("offices started");
             runUntil(cluster, report, () -> readRunFlag(source, "finished"));
             offices.checkPromises();
-            checkNodes(cluster, report);
+            checkNodes(cluster, WarningScope.allowExternalFaults(), report);
         }
     }
 }

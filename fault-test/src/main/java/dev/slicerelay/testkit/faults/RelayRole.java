@@ -30,7 +30,7 @@ final class RelayRole extends FaultTestRole {
             runUntil(cluster, report, () -> readRunFlag(source, "installed"));
             cluster.startRelay(source, addDefaultPort(address, DEFAULT_RELAY_PORT), retention.formatArguments());
             runUntil(cluster, report, () -> readRunFlag(source, "finished"));
-            checkNodes(cluster, report);
+            checkNodes(cluster, WarningScope.allowExternalFaults(), report);
             report.writeResult();
             // The offices need the relay to converge, even if its log has failed the run.
             while (cluster.getRelays().getFirst().isAlive()) {

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Commits writers' transactions and records every office's slice after each, with no help from the product.
@@ -67,6 +69,19 @@ public final class CommitRecorder {
     /** Accepts only the newest rules, from the first commit after their activation on. Call after {@code init}. */
     public static void removeOldRules(Connection connection) throws SQLException {
         Queries.execute(connection, "UPDATE fault_test.rules SET stored = true WHERE NOT stored");
+    }
+
+    /**
+     * Runs {@code awaitActivation}. If it returns true, later commits accept no rules and foreign keys that had been replaced
+     * before it, even if the product still reports a pending change.
+     */
+    public static void requireActivation(Database source, BooleanSupplier awaitActivation) {
+        long rulesVersion = source.queryLong("SELECT coalesce(max(version), 0) FROM fault_test.rules WHERE stored");
+        long keyVersion = source.queryLong("SELECT max(version) FROM fault_test.key_set");
+        if (awaitActivation.getAsBoolean()) {
+            source.execute("BEGIN; " + BEGIN_EVALUATION + "; DELETE FROM fault_test.rules WHERE version < "
+                    + rulesVersion + "; DELETE FROM fault_test.key_set WHERE version < " + keyVersion + "; COMMIT");
+        }
     }
 
     /** Returns the newest rules for the oracle, with the current names of their tables and columns. */
@@ -144,9 +159,13 @@ public final class CommitRecorder {
         }
     }
 
-    /** The newest rules must fit the schema. Older rules that a schema change has invalidated define no slice. */
+    /**
+     * The newest rules must fit the schema. Older rules define no slice if a schema change has invalidated them, or once
+     * {@code init} has stored an exclusion of their data, which cannot be pending.
+     */
     private static SortedMap<Integer, ResolvedRules> resolveRules(Connection connection) throws SQLException {
         SortedMap<Integer, ResolvedRules> rulesByVersion = new TreeMap<>();
+        List<ResolvedRules> storedRules = new ArrayList<>();
         String query =
                 "SELECT rules.*, key_set.version AS key_version FROM fault_test.rules, fault_test.key_set ORDER BY rules.version DESC, key_version DESC";
         Queries.forEachRow(connection, query, result -> {
@@ -154,9 +173,14 @@ public final class CommitRecorder {
                     new RulesRenamer(connection, result.getInt("version")).rewriteRules(result.getString("rules_text"));
             String keyQuery = KEY_SET_QUERY.replace(":version", result.getString("key_version"));
             if (rulesByVersion.isEmpty() || fitsSchema(connection, rulesText, keyQuery)) {
-                rulesByVersion.put(
-                        result.getInt("version") * RULES_VERSION_FACTOR + result.getInt("key_version"),
-                        new ResolvedRules(connection, rulesText, keyQuery));
+                ResolvedRules rules = new ResolvedRules(connection, rulesText, keyQuery);
+                if (storedRules.stream().noneMatch(newer -> newer.excludesDataOf(rules))) {
+                    rulesByVersion.put(
+                            result.getInt("version") * RULES_VERSION_FACTOR + result.getInt("key_version"), rules);
+                }
+                if (result.getBoolean("stored")) {
+                    storedRules.add(rules);
+                }
             }
         });
         return rulesByVersion;

@@ -96,6 +96,33 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void rejectsExcludedColumnAlthoughProductReportsPendingChange() throws SQLException {
+        storePendingRules(RULES.replace("]}", "], tables: {item: {exclude_columns: [version]}}}"));
+        commitSql("UPDATE item SET version = 4");
+
+        assertThat(checkStates("(1, 4), (2, 4)")).singleElement().asString().contains("never had");
+    }
+
+    @Test
+    void rejectsOldRulesAfterWaitAlthoughProductReportsPendingChange() throws SQLException {
+        storePendingRules(RULES.replace("true", "true, where: id = 1"));
+        commitSql("UPDATE item SET version = 4");
+        CommitRecorder.requireActivation(source, () -> true);
+        commitSql("UPDATE item SET version = 5");
+
+        assertThat(checkStates("(1, 4), (2, 4)")).isEmpty();
+        assertThat(checkStates("(1, 5), (2, 5)")).singleElement().asString().contains("never had");
+    }
+
+    private void storePendingRules(String rulesText) throws SQLException {
+        commitSql("""
+                CREATE SCHEMA slicerelay; CREATE VIEW slicerelay.pending_definition AS SELECT 1;
+                CREATE VIEW slicerelay.extensible_horizon AS SELECT 1""");
+        CommitRecorder.addRules(writer, rulesText);
+        CommitRecorder.removeOldRules(writer);
+    }
+
+    @Test
     void rulesFollowRenamedTableAndColumn() throws SQLException {
         CommitRecorder.addRules(writer, RULES.replace("true", "true, where: id = 2"));
         CommitRecorder.removeOldRules(writer);

@@ -36,6 +36,7 @@ public final class ResolvedRules {
     private final List<JoinEdge> selectingEdges = new ArrayList<>();
     private final Map<Relation, List<String>> replicatedColumns = new LinkedHashMap<>();
     private final Map<Relation, Set<String>> excludedColumns = new LinkedHashMap<>();
+    private final Set<Relation> excludedRelations = new HashSet<>();
     private final String officeQuery;
 
     /**
@@ -104,6 +105,9 @@ public final class ResolvedRules {
             excluded.removeAll(findColumns(relation, options.path("include_columns")));
         }
         excludedColumns.put(relation, excluded);
+        if (options.path("exclude").asBoolean()) {
+            excludedRelations.add(relation);
+        }
         referencingColumns
                 .entrySet()
                 .removeIf(key -> (key.getKey().to().equals(relation) && options.has("exclude"))
@@ -126,6 +130,14 @@ public final class ResolvedRules {
                 .toList()) {
             Queries.execute(connection, "EXPLAIN " + edge.formatQuery("true"));
         }
+    }
+
+    /** Returns whether these rules exclude a table or a column that {@code other} replicates. */
+    public boolean excludesDataOf(ResolvedRules other) {
+        return other.replicatedColumns.entrySet().stream()
+                .anyMatch(table -> excludedRelations.contains(table.getKey())
+                        || !Collections.disjoint(
+                                table.getValue(), excludedColumns.getOrDefault(table.getKey(), Set.of())));
     }
 
     /** Returns a query for the id of every office. */
