@@ -12,10 +12,13 @@ data directory (`PauseKeeper`). A pause that the source lacks, and has not overr
 and written back. The relay also polls the commands, because the usual reason for a restore, such as a dropped table, blocks its feed. It writes nothing
 while a restore is loading the tables. `--new-installation` gives the commands a new scope, so a copy inherits no lost pause.
 
+An independent tester of recovery (a model) found two more cases. A pause by `max_removal_percent` was no command, and now is one. The migration of a backup from before
+the upgrade drew a new random scope. It now derives the scope from the first epoch, and converts the existing pauses to commands.
+
 **Rejected.** A counter cannot order a lost pause and a resume after the restore, because both histories issue the same numbers. A pause at the office needs
 a new protocol, and misses an office that is offline. Pausing every office at `accept-history` would break its promise to reconcile them.
 
 **What stays.** A pause that no remaining relay has seen exists nowhere. A relay that lacks it follows the source until one that has it starts. If the
 restored server's clock is behind the lost pause, a `resume` before the write-back must be repeated.
 
-**Tests.** `RestoredPauseTest`.
+**Tests.** `RestoredPauseTest`, `PauseKeeperTest`.

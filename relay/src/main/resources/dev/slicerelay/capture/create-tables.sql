@@ -50,6 +50,15 @@ UPDATE slicerelay.epoch SET superseded = true WHERE first_horizon < (
     SELECT max(first_horizon) FROM slicerelay.epoch, slicerelay.installation
     WHERE format_version = 3 AND server_started_at < history_accepted_at);
 
+-- Every backup of an earlier format version must get the same scope, and commands that precede those of a later backup.
+UPDATE slicerelay.installation SET pause_scope = lpad(to_hex(id), 32, '0')::uuid
+FROM (SELECT id FROM slicerelay.epoch ORDER BY first_horizon LIMIT 1) first_epoch WHERE format_version IN (3, 4);
+INSERT INTO slicerelay.pause_command
+SELECT NULL, true, 2 * pause_revision FROM slicerelay.installation WHERE format_version = 4 AND all_paused
+UNION ALL SELECT office_id, paused, 2 * pause_revision + 1 FROM slicerelay.office_pause, slicerelay.installation
+WHERE format_version = 4 AND (paused OR all_paused)
+ON CONFLICT DO NOTHING;
+
 -- A state of the catalog in which the rules compile and every captured table has its trigger.
 CREATE TABLE IF NOT EXISTS slicerelay.catalog_state (
     first_horizon bigint PRIMARY KEY,

@@ -77,6 +77,10 @@ final class RestoreFixture implements AfterEachCallback {
     /** Restores the source while the relay is stopped. */
     void restoreBackup(BackupKind kind) {
         getRelay().stop();
+        restoreSource(kind);
+    }
+
+    void restoreSource(BackupKind kind) {
         if (kind == BackupKind.PHYSICAL) {
             server.crash();
             FileTrees.copyTree(getBackupDirectory(), server.getDataDirectory());

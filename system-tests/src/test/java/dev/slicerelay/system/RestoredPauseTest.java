@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.system.RestoreFixture.BackupKind;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -84,6 +85,24 @@ class RestoredPauseTest {
         runCommand("resume", "--all");
 
         base.awaitExactSlices();
+    }
+
+    @Test
+    void restoreLosesPauseThatNoRelaySaw() {
+        fixture.startCluster(DatabaseKind.SQLITE, RULES);
+        fixture.createBackup(BackupKind.PHYSICAL);
+        fixture.getRelay().stop();
+        runCommand("pause", "--office", "1");
+
+        fixture.restoreSource(BackupKind.PHYSICAL);
+        fixture.startRelay();
+
+        String pauseReason = base.readJson("status", "--office", "1")
+                .at("/offices/0/pauseReason")
+                .asText();
+        KnownIssue.expectFailure(
+                "A restore loses a pause that no relay saw",
+                () -> assertThat(pauseReason).isNotEmpty());
     }
 
     private void assertOnlyOtherOfficeContinues(OfficeProcess paused, OfficeProcess other) {

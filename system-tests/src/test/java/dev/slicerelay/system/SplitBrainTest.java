@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -97,6 +98,24 @@ class SplitBrainTest {
 
         fixture.awaitExactSlices();
         assertThat(readNames(office, "customer")).doesNotContain("after acceptance");
+    }
+
+    @Test
+    void writableFormerPrimaryFeedsItsOffices() {
+        ShopSchema.install(fixture);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        cluster.startRelay(formerSource);
+        OfficeProcess office = cluster.startOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        standby.awaitReplay(former);
+        standby.promote();
+
+        formerSource.execute("UPDATE customer SET name = 'former'");
+        var _ = cluster.runHelperCommand("wait", "--office", "2", "--timeout", "120s");
+
+        KnownIssue.expectFailure(
+                "A writable former primary keeps feeding its offices",
+                () -> assertThat(readNames(office, "customer")).doesNotContain("former"));
     }
 
     private void renameAtFormerPrimary(OfficeProcess office, String name) {
