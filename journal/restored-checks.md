@@ -12,7 +12,7 @@ An independent reviewer (a model) listed the commits that had eased a check, and
 | "the comparison is closed" was accepted | [Fixed](bug-erasure-fails-audit.md), and no longer accepted. |
 | The fault test accepted earlier rules while the product reported a pending change | They also end when `init` has stored an exclusion of their data, and when `wait` has succeeded, which it must within 60 s. The product's report can only end them sooner. |
 | The fault test allowed warnings for all nodes and the whole run | Each fault names its nodes and warnings, until 60 s after it has healed. A bit flip counts for its relay until the end. |
-| System tests allowed every warning with the word "relay" | All but the console's tests name the warning, the node and the start. Tests that the reviewer did not list still allow a specific warning for a whole test. |
+| System tests allowed every warning with the word "relay" | They name the warning, and all but the console's tests name the node and the start. Tests that the reviewer did not list still allow a specific warning for a whole test. |
 | A virtual thread's death was only logged | It ends the process. |
 | No test truncated mapped files | `DiskFailureTest` does. The old test demanded an exit, but the relay catches most such errors and rebuilds, so either passes if the offices are exact. |
 | The fault test ran without C2 | Its nodes have their production options. |

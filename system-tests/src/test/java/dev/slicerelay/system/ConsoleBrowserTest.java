@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Ports;
@@ -139,7 +140,7 @@ final class ConsoleBrowserTest {
 
     private OfficeProcess startClusterWithRefusal() {
         ShopSchema.install(fixture);
-        fixture.allowWarning("parked|relay");
+        fixture.allowWarning("parked|" + FaultWarnings.LOST_RELAY);
         fixture.commitSql("INSERT INTO branch SELECT generate_series(4, 1500)");
         cluster.createAllTokens();
         cluster.startRelay("--http", address);

@@ -97,7 +97,6 @@ final class LocalRole extends FaultTestRole {
                 Runnable endStartup = WarningScope.beginFault(allowedWarnings, WarningScope.RELAY_OUTAGE);
                 startRelays(cluster, servers.getNewest());
                 startOffices(cluster, offices, workload.getOfficeIds());
-                endStartup.run();
                 selectFaults(cluster);
                 SourceFailover failover = new SourceFailover(
                         servers,
@@ -106,7 +105,13 @@ final class LocalRole extends FaultTestRole {
                         writerProxy,
                         sourceProxies,
                         new SplittableRandom(workloadOptions.seed));
-                injectFaults(cluster, workload, failover, offices, report);
+                try (BackgroundTasks startup = new BackgroundTasks(report)) {
+                    startup.startTask(() -> {
+                        offices.awaitFirstLoads(startup);
+                        endStartup.run();
+                    });
+                    injectFaults(cluster, workload, failover, offices, report);
+                }
             }
             report.logEvent("writes and faults have ended");
             offices.checkPromises(servers.openBranches());

@@ -76,6 +76,15 @@ final class ObservedOffices implements AutoCloseable {
                 .sum();
     }
 
+    /** Returns once every office has changed, or {@code owner} is closed. */
+    void awaitFirstLoads(BackgroundTasks owner) {
+        while (observers.values().stream().anyMatch(observer -> observer.getStateCount() < 2)) {
+            if (!owner.sleepUnlessClosed(MAX_OBSERVATION_INTERVAL)) {
+                return;
+            }
+        }
+    }
+
     /** Checks that every office applies, in time, what has committed so far, and returns whether it has. Faults must have healed. */
     boolean checkConvergence() {
         long startNanos = System.nanoTime();
