@@ -25,6 +25,7 @@ An independent reviewer (a model) listed the commits that had eased a check, and
 
 At 6ec41ea4, 1 of 13 replays differed. The seed inverts byte 332 of an image log, and only in that replay did a preparation read the damaged record.
 The log had five different orders of records in 14 replays: the store's `ParallelTasks` run on the common pool, and their appends interleave. Every order is valid.
+The simulation's JVM now reports one processor, so those tasks run on the seed's thread.
 
 Wrong guesses: the random store id, which changes only the length of a footer; the office's mark of its file's attributes; and the checkpoint thread, which the simulation awaits.
 Running the tasks in reverse order did not change the trace.

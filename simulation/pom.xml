@@ -36,4 +36,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- With more processors, a store appends rows in the order of its threads, and a seed's disk fault hits another row. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g -XX:ActiveProcessorCount=1 ${test.java.options}</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -2,6 +2,7 @@ package dev.slicerelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.store.memory.ParallelTasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,7 +65,10 @@ class SimulationTest {
 
     @Test
     void seedReplaysExactly() throws IOException {
-        for (long seed = 0; seed < 10; seed++) {
+        assertThat(ParallelTasks.MAX_THREAD_COUNT)
+                .as("threads of a store; pass -XX:ActiveProcessorCount=1")
+                .isOne();
+        for (long seed = 0; seed <= 12; seed++) {
             assertThat(Simulation.runSeed(seed, directory)).isEqualTo(Simulation.runSeed(seed, directory));
         }
     }
