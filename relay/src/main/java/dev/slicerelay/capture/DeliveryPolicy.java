@@ -45,10 +45,21 @@ public record DeliveryPolicy(
      * @param exemptHorizon the office's position when a removal last paused it. A delivery from there is limited only
      *     in what it removes after {@code resumeHorizon}.
      * @param resumeHorizon the first horizon after the {@code resume} that permitted that removal
+     * @param resumeTableIds the tables with a limit that offices received at that {@code resume}, so it did not permit their removal
      * @param removal describes the removal that caused the pause, or is empty
      */
     public record OfficePause(
-            boolean paused, long exemptEpoch, long exemptHorizon, long resumeHorizon, String removal) {
+            boolean paused,
+            long exemptEpoch,
+            long exemptHorizon,
+            long resumeHorizon,
+            Set<Long> resumeTableIds,
+            String removal) {
+        public OfficePause {
+            // Absent from the states of source schema 4.
+            resumeTableIds = requireNonNullElse(resumeTableIds, Set.of());
+        }
+
         /** A restored source issues a horizon's number again, under another epoch. */
         public boolean isExempt(Position position) {
             return exemptHorizon == position.horizon() && (exemptEpoch == 0 || exemptEpoch == position.epoch());
@@ -86,6 +97,6 @@ public record DeliveryPolicy(
 
     public OfficePause getPause(String officeId) {
         OfficePause pause = offices.get(officeId);
-        return pause == null ? new OfficePause(allPaused, 0, NO_HORIZON, 0, "") : pause;
+        return pause == null ? new OfficePause(allPaused, 0, NO_HORIZON, 0, Set.of(), "") : pause;
     }
 }

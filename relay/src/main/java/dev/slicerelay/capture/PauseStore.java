@@ -2,6 +2,7 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.capture.DeliveryPolicy.OfficePause;
 import dev.slicerelay.capture.PauseCommands.Command;
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.RemovalLimit;
 import dev.slicerelay.source.Source;
@@ -37,7 +38,12 @@ public final class PauseStore {
                 row -> new PolicyRow(
                         row.getString(1),
                         new OfficePause(
-                                row.getBoolean(2), row.getLong(7), row.getLong(3), row.getLong(6), row.getString(4)),
+                                row.getBoolean(2),
+                                row.getLong(7),
+                                row.getLong(3),
+                                row.getLong(6),
+                                Set.of((Long[]) row.getArray(8).getArray()),
+                                row.getString(4)),
                         row.getString(5)));
         Map<Long, Double> limits = RemovalLimit.readPercents(rows.getFirst().bindings());
         return new DeliveryPolicy(
@@ -89,12 +95,32 @@ public final class PauseStore {
             String[] ids = officeIds.toArray(String[]::new);
             changePolicy(connection, "pause-offices.sql", paused, ids, paused, ids);
         }
+        appendResumeHorizon(source);
     }
 
     /** Pauses or resumes every office, including those that are created later. */
     public static void setAllPaused(Source source, boolean paused) throws SQLException {
         try (Connection connection = source.getConnection()) {
             changePolicy(connection, "pause-all-offices.sql", paused, paused);
+        }
+        appendResumeHorizon(source);
+    }
+
+    /** A resume permits the removals up to the next horizon. If no relay runs, that horizon would include later ones. */
+    private static void appendResumeHorizon(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            if (!Sql.queryOneRow(
+                    connection, Sql.getResource(PauseStore.class, "has-future-resume.sql"), row -> row.getBoolean(1))) {
+                return;
+            }
+        }
+        try {
+            Horizons.appendHorizon(source);
+        } catch (ConfigurationException | SQLException _) {
+            // Capture is blocked. The latest horizon has every removal that has paused an office.
+            try (Connection connection = source.getConnection()) {
+                changePolicy(connection, "lower-resume-horizons.sql");
+            }
         }
     }
 

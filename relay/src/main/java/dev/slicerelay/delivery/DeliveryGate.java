@@ -71,14 +71,22 @@ final class DeliveryGate {
         return policyState.get().policy().getPause(officeId).isExempt(position);
     }
 
+    private boolean permitsTableRemoval(Position position, long tableId) {
+        DeliveryPolicy.OfficePause pause = policyState.get().policy().getPause(officeId);
+        return pause.isExempt(position) && !pause.resumeTableIds().contains(tableId);
+    }
+
     /**
      * Returns a table to compare if the pending migration may remove a table that has a limit. Only the answer to a comparison,
      * of whichever table, has its row count.
      */
     BitSet findTablesToCompare(SessionSchema schema, Position position) {
         BitSet tables = new BitSet();
-        if (schema.needsMigration() && !isExempt(position)) {
-            tables.set(0, getLimits().keySet().stream().anyMatch(id -> findTable(schema.schema(), id) < 0));
+        if (schema.needsMigration()) {
+            tables.set(
+                    0,
+                    getLimits().keySet().stream()
+                            .anyMatch(id -> findTable(schema.schema(), id) < 0 && !permitsTableRemoval(position, id)));
         }
         return tables;
     }
@@ -119,12 +127,13 @@ final class DeliveryGate {
             return false;
         }
         long resumeHorizon = policyState.get().policy().getPause(officeId).resumeHorizon();
-        if (removal.table() < 0 || transfer.getTarget().horizon() <= resumeHorizon) {
+        if (transfer.getTarget().horizon() <= resumeHorizon) {
             return true;
         }
-        return countRows(transfer, removal.table(), resumeHorizon, Long.MAX_VALUE).stream()
-                .anyMatch(resumedCount -> resumedCount <= remainingCount
-                        || remainingCount >= removal.computeMinRemainingCount(resumedCount - remainingCount));
+        return removal.table() >= 0
+                && countRows(transfer, removal.table(), resumeHorizon, Long.MAX_VALUE).stream()
+                        .anyMatch(resumedCount -> resumedCount <= remainingCount
+                                || remainingCount >= removal.computeMinRemainingCount(resumedCount - remainingCount));
     }
 
     /** Counts the rows of {@code table} at the target of {@code transfer}, or else at the head. */
@@ -211,7 +220,9 @@ final class DeliveryGate {
         }
         for (DiscardedRows discarded : transfer.getDiscardedRows()) {
             Double limit = limits.get(discarded.tableId());
-            if (limit != null && findTable(schema, discarded.tableId()) < 0) {
+            if (limit != null
+                    && findTable(schema, discarded.tableId()) < 0
+                    && !permitsTableRemoval(transfer.getFrom(), discarded.tableId())) {
                 removals.add(new Removal(-1, discarded.tableName(), discarded.rowCount(), 0, limit));
             }
         }

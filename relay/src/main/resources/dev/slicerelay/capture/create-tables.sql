@@ -23,7 +23,15 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_pause (
     removal text NOT NULL DEFAULT ''
 );
 ALTER TABLE slicerelay.office_pause ADD COLUMN IF NOT EXISTS exempt_epoch bigint NOT NULL DEFAULT 0,
-    ADD COLUMN IF NOT EXISTS resume_horizon bigint NOT NULL DEFAULT 0;
+    ADD COLUMN IF NOT EXISTS resume_horizon bigint NOT NULL DEFAULT 0,
+    ADD COLUMN IF NOT EXISTS resume_table_ids bigint[] NOT NULL DEFAULT '{}';
+
+-- The delivered tables that have a max_removal_percent.
+CREATE OR REPLACE FUNCTION slicerelay.list_limited_tables() RETURNS bigint[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(
+        SELECT json_object_keys(bindings::json -> 'maxRemovalPercents')::bigint FROM slicerelay.installation
+        INTERSECT SELECT (json_array_elements(bindings::json -> 'deliveredTables') ->> 'id')::bigint FROM slicerelay.installation)
+$$;
 
 -- See PauseCommands.
 ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS pause_scope uuid NOT NULL DEFAULT pg_catalog.gen_random_uuid();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -11,6 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code max_removal_percent} on migrations, which remove rows that no delete names, and after a {@code resume}. */
 final class RemovalLimitTest {
@@ -76,6 +79,43 @@ final class RemovalLimitTest {
         fixture.commitSql("DELETE FROM price WHERE id > 9");
         office.start();
         fixture.awaitExactSlices();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumeWithoutRelayDoesNotPermitALaterRemoval(boolean blocksCapture) {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        fixture.commitSql("DELETE FROM price WHERE id > 40");
+        checkPause("price", 60, 100);
+        cluster.getRelays().getFirst().stop();
+        if (blocksCapture) {
+            fixture.commitSql("ALTER POLICY restore_marker ON slicerelay.preparation RENAME TO hidden");
+        }
+        cluster.runHelperCommand("resume", "--office", "1").requireSuccess();
+        if (blocksCapture) {
+            fixture.commitSql("ALTER POLICY hidden ON slicerelay.preparation RENAME TO restore_marker");
+        }
+        fixture.commitSql("DELETE FROM price WHERE id > 6");
+        cluster.getRelays().getFirst().start();
+
+        checkPause("price", 94, 100);
+    }
+
+    @Test
+    void resumeDoesNotPermitALaterRemovalOfATable() {
+        fixture.commitSql("DELETE FROM price WHERE id > 40");
+        checkPause("price", 60, 100);
+        office.stop();
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        fixture.commitSql("DROP TABLE unit CASCADE");
+        office.start();
+        checkPause("unit", 3, 3);
+
+        office.stop();
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        fixture.commitSql("DELETE FROM price WHERE id = 1");
+        office.start();
+        cluster.waitForOffices(List.of(office));
     }
 
     @Test
