@@ -12,6 +12,10 @@ token after a reload that changed a timestamp.
 commits the batch or discards the journal for a rebuild. The relay then reads the tokens and ends the affected sessions, so no row of the new branch
 arrives first. A token stores the snapshot of its creation, which exempts one that was made for the new row.
 
+Independent testers of recovery and of the client record (models) found three more false suspensions by the first fix: after a reload with a new timestamp, an
+added column, and a restore that lost the branch. The comparison by column ends them. They also showed that a suspension emptied an office despite
+`max_removal_percent`. A replaced row may be the same office, so with any limit its sessions now receive nothing instead.
+
 Rejected: a second trigger on the offices table, which would write shared rows in users' transactions, and need its own handling of swaps and restores.
 
 **Cost.** One round trip and a write at the source for each batch that changes the offices table. The source searches the records of a catalog change

@@ -29,6 +29,11 @@ final class DeliveryGate {
     /** False for a suspended token, whose session cannot pause the office that now has its id. */
     private final boolean limitsRemovals;
 
+    private final boolean isRowReplaced;
+
+    /** The target of the last transfer that was permitted to begin. */
+    private Position admittedTarget = Position.NONE;
+
     /** Stops the session until its end, because the source has yet to store the pause. A worker sets it. */
     private volatile boolean removalRefused;
 
@@ -48,22 +53,46 @@ final class DeliveryGate {
             Supplier<PolicyState> policyState,
             Supplier<OfficeReport> latestReport,
             SessionObserver observer,
-            boolean limitsRemovals) {
+            Grant grant) {
         this.officeId = officeId;
         this.policyState = policyState;
         this.latestReport = latestReport;
         this.observer = observer;
-        this.limitsRemovals = limitsRemovals;
+        limitsRemovals = grant.scope() != Grant.Scope.SUSPENDED;
+        isRowReplaced = grant.isRowReplaced();
     }
 
     /** A pause reaches the relay before any later commit, so a plan may be sent if this returns false after it was made. */
     boolean isPaused() {
-        return removalRefused || policyState.get().policy().getPause(officeId).paused();
+        PolicyState state = policyState.get();
+        return isPausedBy(state) || state.isHeadWithheld();
+    }
+
+    /** A session whose row was replaced could only empty its office, which exceeds any limit. */
+    private boolean isPausedBy(PolicyState state) {
+        return removalRefused
+                || state.policy().getPause(officeId).paused()
+                || (isRowReplaced && !state.policy().maxRemovalPercents().isEmpty());
+    }
+
+    /** Returns false during a pause, or if {@code transfer} may have a change that was undone during one. A catch-up would not cancel a delete. */
+    boolean admitTransfer(Transfer transfer) {
+        PolicyState state = policyState.get();
+        long firstHorizon = transfer.getFirstTarget().horizon();
+        boolean hasBegun = !transfer.isStale() && transfer.getTarget().equals(admittedTarget);
+        if (isPausedBy(state)
+                || firstHorizon < state.getResumeHorizon(officeId)
+                || (firstHorizon < state.minTargetHorizon() && !hasBegun)) {
+            return false;
+        }
+        admittedTarget = transfer.getTarget();
+        return true;
     }
 
     /** Returns the horizon before which no delivery may end. The call must follow one of {@link #isPaused}. */
     long getResumeHorizon() {
-        return policyState.get().getResumeHorizon(officeId);
+        PolicyState state = policyState.get();
+        return Math.max(state.getResumeHorizon(officeId), state.minTargetHorizon());
     }
 
     /** Returns whether a removal has paused the office at {@code position} before, so that a resume may have permitted it. */

@@ -99,6 +99,11 @@ public final class DeliveryHub implements SessionAcceptor {
         loopFactory.setPolicy(policy, headHorizon);
     }
 
+    /** As a pause of all offices, except that a transfer which has begun may finish. Called by the capture thread. */
+    public void setHeadWithheld(boolean isWithheld, long headHorizon) {
+        loopFactory.setHeadWithheld(isWithheld, headHorizon);
+    }
+
     /** Wakes the sessions that wait for a new horizon. */
     public void notifyNewHorizon() {
         readiness.serveAttachedLedger();

@@ -158,7 +158,8 @@ final class DeliveryLoop {
         awaitWork(inheritedWork, true, work -> {
             if (gate.isPaused()
                     || !planner.canResume(work, hello)
-                    || (work instanceof DeliveryWork.Sending(Transfer planned, var _) && precedesResume(planned))) {
+                    || (work instanceof DeliveryWork.Sending(Transfer planned, var _)
+                            && !gate.admitTransfer(planned))) {
                 work.close();
                 enterState(new Idle());
                 poll();
@@ -465,18 +466,13 @@ final class DeliveryLoop {
 
     /** The protocol cannot cancel a delivery, so the session ends and the office's next one stays idle or reaches the resume. */
     private boolean closeLinkIfPaused(Transfer transfer) {
-        boolean paused = gate.isPaused() || precedesResume(transfer);
+        boolean paused = !gate.admitTransfer(transfer);
         if (paused) {
             link.send(new Message.Rejection(
                     Message.Rejection.Reason.UNAVAILABLE, "deliveries to the office were paused"));
             link.close();
         }
         return paused;
-    }
-
-    /** Returns whether {@code transfer} may have a change that was undone during a pause. A catch-up would not cancel a delete. */
-    private boolean precedesResume(Transfer transfer) {
-        return transfer.getFirstTarget().horizon() < gate.getResumeHorizon();
     }
 
     private void continueTransfer(Transfer transfer) {

@@ -42,6 +42,11 @@ final class DeliveryLoopFactory {
         policyState = previous.withPolicy(next, horizon);
     }
 
+    void setHeadWithheld(boolean isWithheld, long horizon) {
+        PolicyState previous = policyState;
+        policyState = previous.withHeadWithheld(isWithheld, horizon);
+    }
+
     /** The horizons of the next ledger may be those of a restored source. */
     void clearResumeHorizons() {
         DeliveryPolicy policy = policyState.policy();
@@ -75,8 +80,7 @@ final class DeliveryLoopFactory {
                         restricted ? NO_OFFICE_ID : officeId,
                         runtime::createId),
                 served -> restricted && served.getOfficeIds().contains(officeId),
-                new DeliveryGate(
-                        officeId, () -> policyState, latestReport, observer, grant.scope() != Grant.Scope.SUSPENDED),
+                new DeliveryGate(officeId, () -> policyState, latestReport, observer, grant),
                 new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(
                         runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));

@@ -7,9 +7,14 @@ import dev.slicerelay.model.Position;
  *
  * @param firstHorizon the horizon at which the token was issued. An office at an earlier position is reconciled, because
  *     a catch-up would name keys that left its slice before then.
+ * @param isRowReplaced whether the token is suspended only because its id has a row with other values, which may be the same office
  */
-public record Grant(Scope scope, long firstHorizon) {
+public record Grant(Scope scope, long firstHorizon, boolean isRowReplaced) {
     public static final Grant UNRESTRICTED = new Grant(Scope.SLICE, 0);
+
+    public Grant(Scope scope, long firstHorizon) {
+        this(scope, firstHorizon, false);
+    }
 
     boolean allowsCatchUpFrom(Position position) {
         return scope == Scope.SLICE && position.horizon() >= firstHorizon;

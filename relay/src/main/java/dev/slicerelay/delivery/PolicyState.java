@@ -11,10 +11,22 @@ import java.util.stream.Stream;
  * pause, and learns from that horizon which deliveries could contain a change that was undone before the resume.
  *
  * @param defaultResumeHorizon applies to the offices without an entry in {@code resumeHorizons}
+ * @param minTargetHorizon no transfer may begin with an earlier target
  */
-record PolicyState(DeliveryPolicy policy, long defaultResumeHorizon, Map<String, Long> resumeHorizons) {
+record PolicyState(
+        DeliveryPolicy policy, long defaultResumeHorizon, Map<String, Long> resumeHorizons, long minTargetHorizon) {
     static PolicyState fromPolicy(DeliveryPolicy policy) {
-        return new PolicyState(policy, 0, Map.of());
+        return new PolicyState(policy, 0, Map.of(), 0);
+    }
+
+    boolean isHeadWithheld() {
+        return minTargetHorizon == Long.MAX_VALUE;
+    }
+
+    PolicyState withHeadWithheld(boolean isWithheld, long horizon) {
+        return isWithheld == isHeadWithheld()
+                ? this
+                : new PolicyState(policy, defaultResumeHorizon, resumeHorizons, isWithheld ? Long.MAX_VALUE : horizon);
     }
 
     /** Returns the state after {@code next} has replaced the policy at {@code horizon}. */
@@ -30,7 +42,8 @@ record PolicyState(DeliveryPolicy policy, long defaultResumeHorizon, Map<String,
                         .distinct()
                         .collect(Collectors.toUnmodifiableMap(
                                 officeId -> officeId,
-                                officeId -> isResumedBy(next, officeId) ? horizon : getResumeHorizon(officeId))));
+                                officeId -> isResumedBy(next, officeId) ? horizon : getResumeHorizon(officeId))),
+                minTargetHorizon);
     }
 
     private boolean isResumedBy(DeliveryPolicy next, String officeId) {

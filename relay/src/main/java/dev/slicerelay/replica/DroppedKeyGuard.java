@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a foreign key that the source has dropped from bringing rows to offices while its removal is pending. The source no longer
  * checks the referencing values, so a migration may have converted them, and they would then match unrelated parents. From the first
- * batch that adds or updates such a parent in a slice, every office is paused until the active definition follows no dropped key.
+ * batch that adds or updates such a parent in a slice, no delivery begins until the active definition follows no dropped key.
  *
  * <p>It covers one store, and is owned by the capture thread.
  */
@@ -31,13 +31,11 @@ final class DroppedKeyGuard {
         return isPausing;
     }
 
-    /** Returns the policy that sessions must follow. */
-    DeliveryPolicy getEffectivePolicy() {
-        DeliveryPolicy current = requireNonNull(policy);
-        return isPausing ? current.withPausesOf(DeliveryPolicy.ALL_PAUSED) : current;
+    DeliveryPolicy getPolicy() {
+        return requireNonNull(policy);
     }
 
-    /** Returns true if the batch of {@code horizon}, which no session may have seen, has changed the effective policy. */
+    /** Returns true if the batch of {@code horizon}, which no session may have seen, has begun the pause. */
     boolean checkBatch(Slices slices, ChangeSet changes, long horizon) {
         DeliveryPolicy current = policy;
         if (isPausing || current == null || current.droppedKeyParentIds().isEmpty()) {

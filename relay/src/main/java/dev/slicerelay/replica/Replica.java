@@ -247,9 +247,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     private void publishPolicy() {
-        hub.setPolicy(
-                droppedKeyGuard.getEffectivePolicy(),
-                requireNonNull(store).ledger().getHead().horizon());
+        long horizon = requireNonNull(store).ledger().getHead().horizon();
+        hub.setPolicy(droppedKeyGuard.getPolicy(), horizon);
+        hub.setHeadWithheld(droppedKeyGuard.isPausing(), horizon);
     }
 
     @Override

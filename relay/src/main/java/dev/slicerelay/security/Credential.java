@@ -44,6 +44,9 @@ record Credential(String uid, String officeId, long createdMicros, Secret secret
             long absentSinceMicros,
             boolean suspended,
             long reinstatementCount) {
+        /** The result of the SQL function get_reuse_marker. */
+        private static final long REUSE_MARKER_MICROS = 1_000_000;
+
         /** Returns {@code stored} with the suspension or reinstatement of this version that it lacks, if any. */
         Presence mergeStored(Presence stored) {
             boolean supersedes = reinstatementCount == stored.reinstatementCount
@@ -64,7 +67,10 @@ record Credential(String uid, String officeId, long createdMicros, Secret secret
             if (absentSinceMicros == 0) {
                 return new Grant(Grant.Scope.SLICE, firstHorizon);
             }
-            return new Grant(officeExists ? Grant.Scope.SUSPENDED : Grant.Scope.ABSENT, firstHorizon);
+            return new Grant(
+                    officeExists ? Grant.Scope.SUSPENDED : Grant.Scope.ABSENT,
+                    firstHorizon,
+                    officeExists && absentSinceMicros == REUSE_MARKER_MICROS);
         }
     }
 

@@ -141,7 +141,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF to_regclass('slicerelay.credential') IS NOT NULL THEN
         UPDATE slicerelay.credential SET absent_since = slicerelay.get_reuse_marker() FROM slicerelay.office_table
-        WHERE slicerelay.normalize_office_id(office_id, key_form) = reused_id
+        WHERE slicerelay.normalize_office_id(office_id, key_form) = reused_id AND NOT slicerelay.is_suspended(office_exists, absent_since)
             AND (first_horizon <= earlier_horizon OR NOT pg_visible_in_snapshot(insert_xid, created_snapshot));
     END IF;
 END $$;

@@ -77,6 +77,23 @@ class OfficeIdReuseTest {
     }
 
     @Test
+    void removalLimitKeepsRowsOfOfficeWhoseRowWasReplaced() {
+        fixture.installRules("{offices: branch, rules: [{table: customer, office_column: branch_id}],"
+                + " tables: {customer: {max_removal_percent: 50}}}");
+        fixture.awaitExactSlices();
+        source.execute("BEGIN; DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1);" + REVEAL_CUSTOMER
+                + "; COMMIT");
+        awaitSuspension();
+
+        assertThat(cluster.runHelperCommand("wait", "--office", "1", "--timeout", "5s")
+                        .exitStatus())
+                .isOne();
+        assertThat(office.queryRows("SELECT name FROM customer")).containsExactly("own");
+        cluster.runHelperCommand("token", "reinstate", "--office", "1").requireSuccess();
+        fixture.awaitExactSlices();
+    }
+
+    @Test
     void tokenOfNewBranchIsNotSuspended() {
         relay.stop();
         source.execute("DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1)");
@@ -114,13 +131,17 @@ class OfficeIdReuseTest {
         awaitEmptyOffice();
         assertThat(office.queryRows("SELECT name FROM received")).doesNotContain("secret");
         source.execute("UPDATE customer SET name = 'own'");
+        awaitSuspension();
+        cluster.runHelperCommand("token", "reinstate", "--office", "1").requireSuccess();
+        fixture.awaitExactSlices();
+        office.execute("DELETE FROM received");
+    }
+
+    private void awaitSuspension() {
         Polling.waitUntil(
                 "status names the suspension",
                 TIMEOUT,
                 () -> cluster.runHelperCommand("status").stdout().contains("token reinstate --office 1"));
-        cluster.runHelperCommand("token", "reinstate", "--office", "1").requireSuccess();
-        fixture.awaitExactSlices();
-        office.execute("DELETE FROM received");
     }
 
     private void awaitEmptyOffice() {
