@@ -139,10 +139,10 @@ public final class BoundTable {
         rowLookup = new Lookup(
                 SqlText.joinEach(
                         columnMatches, ", ", match -> codec.formatOutput(match.valueColumn(), match.expression())),
-                sqlName,
+                local.formatRowSource(),
                 keyMatches,
                 true);
-        sizeLookup = new Lookup(formatSizes(columnMatches), sqlName, keyMatches, true);
+        sizeLookup = new Lookup(formatSizes(columnMatches), local.formatRowSource(), keyMatches, true);
         rowDecoder = codec.createDecoder(schema, index, indexes);
         if (mayAlterValues()) {
             requireChecks(Operation.INSERT, Operation.UPDATE);
@@ -230,6 +230,11 @@ public final class BoundTable {
 
     public String getSqlName() {
         return sqlName;
+    }
+
+    /** See {@link LocalTable#formatRowSource}. */
+    public String getRowSource() {
+        return local.formatRowSource();
     }
 
     public String getSqlColumn(int column) {

@@ -143,7 +143,7 @@ final class ForeignKeyBinder {
                     .add(new ParentLink(
                             key.parent().toString(),
                             null,
-                            new Lookup("1", key.parent().toSql(), matches, false)));
+                            new Lookup("1", localParent.formatRowSource(), matches, false)));
         } else {
             tablesWithUncheckedKeys.add(key.child());
         }
@@ -187,7 +187,7 @@ final class ForeignKeyBinder {
                     value,
                     value.kind() != own.valueColumn().kind()));
         }
-        return new Lookup(outputs, searched.getSqlName(), matches, false);
+        return new Lookup(outputs, searched.getRowSource(), matches, false);
     }
 
     /** A varchar that references a character(n) may have trailing spaces that the comparison ignores. */

@@ -114,7 +114,7 @@ public final class LocalCatalog {
                             result.getBoolean(4),
                             result.getBoolean(5),
                             result.getBoolean(6),
-                            result.getString(7),
+                            result.getBoolean(7),
                             new ArrayList<>(),
                             new ArrayList<>(),
                             nameOrder));

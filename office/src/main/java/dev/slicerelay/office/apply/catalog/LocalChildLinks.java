@@ -85,7 +85,7 @@ final class LocalChildLinks {
 
     /** A foreign key does not apply to the tables that inherit from its own. */
     private String formatChild() {
-        return (child.inheritanceChild().isEmpty() ? "" : "ONLY ") + key.child().toSql() + " c";
+        return child.formatRowSource() + " c";
     }
 
     /** Compares as the database does, also where the types differ. It reads the old parent, so it is never deferred. */
@@ -95,7 +95,10 @@ final class LocalChildLinks {
                 .distinct()
                 .toList();
         return createLink(
-                formatChild() + " JOIN " + key.parent().toSql() + " p ON " + condition,
+                formatChild() + " JOIN "
+                        + (key.parent().equals(parent.getLocal().name())
+                                ? parent.getRowSource()
+                                : key.parent().toSql()) + " p ON " + condition,
                 ForeignKeyBinder.matchLocalColumns(
                         parent.getLocal(), "p.", SqlText.getColumnNames(parent.getTable(), matched), parent, matched),
                 columns,

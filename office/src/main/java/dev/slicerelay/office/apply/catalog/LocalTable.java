@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition SQLite's CREATE TABLE statement; empty in PostgreSQL
  * @param managed whether the office process created the table, as opposed to the user
- * @param inheritanceChild the SQL name of a table that inherits from this one and is no partition, or empty
+ * @param inheritable whether a table that is no partition can inherit from this one
  * @param nameOrder compares identifiers as the database does
  */
 public record LocalTable(
@@ -26,7 +26,7 @@ public record LocalTable(
         boolean managed,
         boolean hasTriggers,
         boolean hasRules,
-        String inheritanceChild,
+        boolean inheritable,
         List<LocalColumn> columns,
         List<LocalIndex> indexes,
         Comparator<String> nameOrder) {
@@ -75,7 +75,7 @@ public record LocalTable(
                 managed,
                 hasTriggers,
                 hasRules,
-                inheritanceChild,
+                inheritable,
                 columns,
                 new ArrayList<>(indexes),
                 nameOrder);
@@ -103,13 +103,9 @@ public record LocalTable(
                 .toList();
     }
 
-    /** Statements on a table include its children, so an audit would delete their local rows. */
-    public void requireNoInheritanceChild() {
-        if (!inheritanceChild.isEmpty()) {
-            throw new OfficeDatabaseException("deliveries to table " + name
-                    + " would change the rows of a table that inherits from it; run ALTER TABLE "
-                    + inheritanceChild + " NO INHERIT " + name.toSql());
-        }
+    /** Returns the table for a query, an update or a delete, without the rows of the tables that inherit from it. */
+    public String formatRowSource() {
+        return (inheritable ? "ONLY " : "") + name.toSql();
     }
 
     public List<String> getPrimaryKey() {

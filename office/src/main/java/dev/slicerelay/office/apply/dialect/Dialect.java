@@ -44,6 +44,16 @@ public interface Dialect extends AutoCloseable {
 
     TableName getTableName(Table table);
 
+    /** As {@code LocalTable.formatRowSource}, for a caller that has no catalog. */
+    default String readRowSource(TableName table) throws SQLException {
+        return table.toSql();
+    }
+
+    /** Keeps DDL on {@code tables} from reaching the local tables that inherit from them. The result attaches those again. */
+    default SqlSession.SqlAction detachInheritanceChildren(List<Table> tables) throws SQLException {
+        return () -> {};
+    }
+
     LocalCatalog readCatalog() throws SQLException;
 
     /** Returns a number that changes at least whenever a table or foreign key is added or dropped. */

@@ -119,7 +119,7 @@ public interface RowStatements {
 
     /** Returns the start of an UPDATE statement of {@code table}, which must be guarded if it has triggers. */
     default String formatUpdatePrefix(BoundTable table) {
-        return "UPDATE " + table.getSqlName();
+        return "UPDATE " + table.getRowSource();
     }
 
     /** Locks the stored rows with {@code keys} without waiting. Returns the indexes of those that another transaction has locked. */

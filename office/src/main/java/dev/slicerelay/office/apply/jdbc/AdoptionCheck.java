@@ -60,9 +60,7 @@ final class AdoptionCheck {
             LocalCatalog catalog = reader.readCatalog();
             for (Table table : schema.tables()) {
                 LocalTable local = catalog.findTable(reader.getTableName(table));
-                if (local != null
-                        && reader.getSession()
-                                .hasRows("SELECT 1 FROM " + local.name().toSql())) {
+                if (local != null && reader.getSession().hasRows("SELECT 1 FROM " + local.formatRowSource())) {
                     names.add(table.getDisplayName());
                 }
             }

@@ -328,7 +328,9 @@ final class DatabaseWriter implements AutoCloseable {
                             .guardMigration(work.previous().schema().tables());
                 }
                 assumesSameCatalog = executor.assumesSameCatalog(attempt);
+                SqlAction attachChildren = dialect.detachInheritanceChildren(listChangedTables(work));
                 Optional<WorkExecutor.Result> result = executor.executeWork(work, attempt, storedSchema);
+                attachChildren.run();
                 if (result.isPresent()) {
                     commitWork(work, result.get());
                     committed = true;
@@ -353,6 +355,15 @@ final class DatabaseWriter implements AutoCloseable {
             }
         }
         throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
+    }
+
+    /** Returns the tables, as stored, that {@code work} removes or delivers with another definition. */
+    private List<Table> listChangedTables(TransactionWork work) {
+        return compareSchema(work.schema()) == SchemaChange.MIGRATION
+                ? work.previous().schema().tables().stream()
+                        .filter(table -> !work.schema().tables().contains(table))
+                        .toList()
+                : List.of();
     }
 
     private SqlAttempt beginAttempt(ApplyStrategy.Sql strategy, SchemaChange schemaChange) throws SQLException {

@@ -166,7 +166,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                         mapping.columns(),
                         ", ",
                         column -> followRenamedLabels(mapping, column).formatOutput(codec))
-                + " FROM " + mapping.local().name().toSql();
+                + " FROM " + mapping.local().formatRowSource();
         reader.getRowStatements().scanImages(schema, table, sql, image -> {
             requireOpen();
             rowCount[0]++;

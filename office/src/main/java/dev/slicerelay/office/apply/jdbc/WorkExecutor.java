@@ -302,8 +302,7 @@ final class WorkExecutor {
         long count = stateTables.countRetiredRows(schema);
         for (Table table : schema.tables()) {
             count += dialect.getSession()
-                    .queryLong("SELECT count(*) FROM "
-                            + dialect.getTableName(table).toSql());
+                    .queryLong("SELECT count(*) FROM " + dialect.readRowSource(dialect.getTableName(table)));
         }
         return count;
     }

@@ -168,7 +168,6 @@ public final class Migration {
             if (mapping == null) {
                 createdTables.set(table);
             } else {
-                mapping.local().requireNoInheritanceChild();
                 requireColumns(mapping);
                 mappings.add(mapping);
                 mappingsByTable.put(table, mapping);
@@ -208,7 +207,7 @@ public final class Migration {
                 String outputs = SqlText.joinEach(
                         key, ", ", index -> mapping.columns().get(index).formatOutput(codec));
                 session.scanRows(
-                        "SELECT " + outputs + " FROM " + mapping.local().name().toSql() + " WHERE "
+                        "SELECT " + outputs + " FROM " + mapping.local().formatRowSource() + " WHERE "
                                 + SqlText.quoteName(column.previous().name()) + " IS NOT NULL",
                         result -> keyHashes.add(Hashing.hashBytes(decoder.mapRow(result))));
                 unconvertedValues.addColumn(tableIndex, mapping.columns().indexOf(column), keyHashes.build());

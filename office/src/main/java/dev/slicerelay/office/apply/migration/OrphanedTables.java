@@ -43,12 +43,13 @@ public final class OrphanedTables {
     /** {@code parentTest} is EXISTS or NOT EXISTS. */
     static boolean hasChild(Dialect dialect, LocalForeignKey key, String parentTest) throws SQLException {
         return dialect.getSession()
-                .hasRows("SELECT 1 FROM " + key.child().toSql() + " c WHERE "
+                .hasRows("SELECT 1 FROM " + dialect.readRowSource(key.child()) + " c WHERE "
                         + SqlText.joinEach(
                                 key.childColumns(),
                                 "",
                                 column -> "c." + SqlText.quoteName(column) + " IS NOT NULL AND ")
-                        + parentTest + " (SELECT 1 FROM " + key.parent().toSql() + " p WHERE " + key.formatJoin("c")
+                        + parentTest + " (SELECT 1 FROM " + dialect.readRowSource(key.parent()) + " p WHERE "
+                        + key.formatJoin("c")
                         + ")");
     }
 

@@ -170,8 +170,7 @@ public final class SchemaMapping {
                             || (!diff.getTable(nextIndex).keepsKey()
                                     && requireNonNull(mapTable(nextIndex)).reloaded()))) {
                 Table table = nextIndex == SchemaDiff.ABSENT ? storedTables.get(index) : schema.getTable(nextIndex);
-                long rowCount = dialect.getSession()
-                        .queryLong("SELECT count(*) FROM " + local.name().toSql());
+                long rowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + local.formatRowSource());
                 tables.add(new DiscardedRows(table.id(), table.getDisplayName(), rowCount));
             }
         }
@@ -253,8 +252,8 @@ public final class SchemaMapping {
     /** Returns whether two expressions have different values, other than NULL, in a row of {@code table}. */
     static boolean hasDifference(Dialect dialect, TableName table, String first, String second) throws SQLException {
         return dialect.getSession()
-                .hasRows("SELECT 1 FROM " + table.toSql() + " WHERE CAST(" + first + " AS TEXT) <> CAST(" + second
-                        + " AS TEXT)");
+                .hasRows("SELECT 1 FROM " + dialect.readRowSource(table) + " WHERE CAST(" + first + " AS TEXT) <> CAST("
+                        + second + " AS TEXT)");
     }
 
     private TableMapping mapColumns(
@@ -290,8 +289,7 @@ public final class SchemaMapping {
                 || (table.columns().stream()
                                 .allMatch(column -> column.name().equals(SyntheticKey.COLUMN.name())
                                         || local.findColumn(column.name()).isPresent())
-                        && !dialect.getSession()
-                                .hasRows("SELECT 1 FROM " + local.name().toSql()));
+                        && !dialect.getSession().hasRows("SELECT 1 FROM " + local.formatRowSource()));
     }
 
     private ColumnMapping mapColumn(LocalTable local, @Nullable Column previous, Column column) throws SQLException {
@@ -321,7 +319,7 @@ public final class SchemaMapping {
     private boolean isValidKey(LocalTable local, List<ColumnMapping> key) throws SQLException {
         return key.stream().map(ColumnMapping::expression).noneMatch(Set.of(NO_VALUE, UNKNOWN_VALUE)::contains)
                 && !dialect.getSession()
-                        .hasRows("SELECT 1 FROM " + local.name().toSql() + " GROUP BY "
+                        .hasRows("SELECT 1 FROM " + local.formatRowSource() + " GROUP BY "
                                 + SqlText.joinEach(key, ", ", ColumnMapping::expression) + " HAVING count(*) > 1 OR "
                                 + SqlText.joinEach(key, " OR ", column -> column.expression() + " IS NULL"));
     }

@@ -77,7 +77,7 @@ final class StoredRowScanner {
         tables.set(tableIndex, KeyReplacement.copyTable(table, columns, keyOutputs));
         ValueCodec codec = dialect.getRowStatements().getCodec();
         String sql = "SELECT " + SqlText.joinEach(outputs, ", ", output -> output.formatOutput(codec)) + " FROM "
-                + mapping.local().name().toSql();
+                + mapping.local().formatRowSource();
         RowReader stored = new RowReader(columns);
         RowReader received = new RowReader(columns);
         boolean mayBeCopy = !assumedKeyOutputs.equals(table.keyColumns());

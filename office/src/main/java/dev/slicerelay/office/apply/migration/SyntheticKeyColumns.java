@@ -31,14 +31,15 @@ final class SyntheticKeyColumns {
             TableName name = mapping.local().name();
             boolean hasLocalData = !mapping.local().listLocalColumns(table).isEmpty()
                     || !catalog.getForeignKeysTo(name).isEmpty();
-            if (hasLocalData && dialect.getSession().hasRows("SELECT 1 FROM " + name.toSql())) {
+            if (hasLocalData
+                    && dialect.getSession()
+                            .hasRows("SELECT 1 FROM " + mapping.local().formatRowSource())) {
                 throw new OfficeDatabaseException(
                         "table " + name
                                 + " has no key, so its rows cannot keep their local values and children; save those and empty the table");
             }
-            mapping.local().requireNoInheritanceChild();
             dialect.getSchemaStatements().addColumn(name, SyntheticKey.COLUMN);
-            dialect.getSession().executeSql("DELETE FROM " + name.toSql());
+            dialect.getSession().executeSql("DELETE FROM " + mapping.local().formatRowSource());
             isAltered = true;
         }
         return isAltered;

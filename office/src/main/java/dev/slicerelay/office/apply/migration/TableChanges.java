@@ -67,7 +67,7 @@ final class TableChanges {
                         definitions.get(column), expressions.getOrDefault(column, table.getSqlColumn(column))));
         try (SpillBuffer storage = new SpillBuffer(Path.of(System.getProperty("java.io.tmpdir")), MAX_CHUNK_BYTES)) {
             TableChanges changes = new TableChanges(table, operation, storage);
-            dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getSqlName(), result -> {
+            dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getRowSource(), result -> {
                 byte[] image = decoder.mapRow(result);
                 if (operation == Operation.DELETE
                         || !pending.hasChange(table.getIndex(), RowWriter.extractKey(table.getTable(), image))) {

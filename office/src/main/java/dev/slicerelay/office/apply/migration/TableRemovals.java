@@ -66,7 +66,6 @@ public final class TableRemovals {
             removedTables.set(index, local != null && (index < replicatedCount || isIntact(table, local)));
         }
         for (int table : removedTables.stream().toArray()) {
-            getLocal(table).requireNoInheritanceChild();
             if (table < replicatedCount
                     ? mayBlockDelete(table) && hasRows(table)
                     : new StateTables(dialect).hasExceptions(table)) {
@@ -124,8 +123,7 @@ public final class TableRemovals {
 
     /** A retired table that the user has altered so that it cannot be bound becomes an ordinary local table. */
     private static boolean isIntact(Table table, LocalTable local) {
-        return local.inheritanceChild().isEmpty()
-                && table.columns().stream()
+        return table.columns().stream()
                         .allMatch(column -> local.findColumn(column.name()).isPresent())
                 && local.hasUniqueIndex(SqlText.getColumnNames(table, table.keyColumns()));
     }
@@ -231,8 +229,7 @@ public final class TableRemovals {
     }
 
     private boolean hasRows(int table) throws SQLException {
-        return dialect.getSession()
-                .hasRows("SELECT 1 FROM " + getLocal(table).name().toSql());
+        return dialect.getSession().hasRows("SELECT 1 FROM " + getLocal(table).formatRowSource());
     }
 
     private LocalTable getLocal(int table) {

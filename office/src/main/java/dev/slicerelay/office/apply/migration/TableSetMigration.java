@@ -54,7 +54,7 @@ final class TableSetMigration {
         for (Table table : removals.listUnblockableTables()) {
             LocalTable local = catalog.getTable(dialect.getTableName(table));
             new LocalValues(dialect).saveWhere(table, local, "true");
-            session.executeSql("DELETE FROM " + local.name().toSql());
+            session.executeSql("DELETE FROM " + local.formatRowSource());
         }
         reloads.emptyTables(stored);
         renameSavedValues(mappings);
@@ -130,7 +130,7 @@ final class TableSetMigration {
 
     /** Without a value, nothing shows that another column is a copy of {@code column}. */
     private boolean hasValue(TableMapping mapping, Column column) throws SQLException {
-        return session.hasRows("SELECT 1 FROM " + mapping.local().name().toSql() + " WHERE "
+        return session.hasRows("SELECT 1 FROM " + mapping.local().formatRowSource() + " WHERE "
                 + SqlText.quoteName(column.name()) + " IS NOT NULL");
     }
 

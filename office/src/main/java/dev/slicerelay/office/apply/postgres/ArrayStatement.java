@@ -40,7 +40,7 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
         List<Lookup.Match> values = new ArrayList<>(table.matchColumns(columns));
         values.addAll(table.matchColumns(table.getTable().keyColumns()));
         return new ArrayStatement(
-                "UPDATE " + table.getSqlName() + " SET "
+                "UPDATE " + table.getRowSource() + " SET "
                         + SqlText.joinRange(columns.size(), ", ", index -> formatAssignment(values, index)) + " FROM ",
                 values,
                 " WHERE " + formatEqualities(values, columns.size(), values.size()));
@@ -53,14 +53,14 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
         return new ArrayStatement(
                 "INSERT INTO " + stagingName + " SELECT p.tableoid, p.ctid, "
                         + SqlText.joinRange(columnCount, ", ", index -> formatValue(update.values(), index))
-                        + " FROM " + table.getSqlName() + " p, ",
+                        + " FROM " + table.getRowSource() + " p, ",
                 update.values(),
                 update.suffix());
     }
 
     private static ArrayStatement createDelete(BoundTable table) {
         return createJoin(
-                "DELETE FROM " + table.getSqlName() + " USING ",
+                "DELETE FROM " + table.getRowSource() + " USING ",
                 table.getRowLookup().matches(),
                 "");
     }

@@ -43,10 +43,11 @@ record PostgresBulkMode(SqlSession session) implements BulkMode {
         session.executeSql(
                 "SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off");
         long orphanCount = session.queryLong("SELECT count(*) FROM "
-                + key.child().toSql() + " c WHERE "
+                + InheritanceChildren.readRowSource(session, key.child()) + " c WHERE "
                 + SqlText.joinEach(
                         key.childColumns(), "", column -> "num_nulls(c." + SqlText.quoteName(column) + ") = 0 AND ")
-                + "NOT EXISTS (SELECT FROM " + key.parent().toSql() + " p WHERE " + key.formatJoin("c") + ")");
+                + "NOT EXISTS (SELECT FROM " + InheritanceChildren.readRowSource(session, key.parent()) + " p WHERE "
+                + key.formatJoin("c") + ")");
         session.executeSql(
                 "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_nestloop = on");
         return orphanCount > 0;

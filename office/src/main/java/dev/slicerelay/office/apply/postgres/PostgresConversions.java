@@ -6,7 +6,6 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -52,11 +51,11 @@ final class PostgresConversions {
         return "CAST(" + SqlText.quoteName(columnName) + "::text AS " + type + ")";
     }
 
-    boolean canConvert(TableName table, String columnName, String type) throws SQLException {
+    boolean canConvert(String rowSource, String columnName, String type) throws SQLException {
         String conversion = formatConversion(columnName, type);
         String probe =
                 "SELECT count(*) FILTER (WHERE " + formatTruncationTest(SqlText.quoteName(columnName), conversion, type)
-                        + "), count(" + conversion + ") FROM " + table.toSql();
+                        + "), count(" + conversion + ") FROM " + rowSource;
         boolean[] isConvertible = new boolean[1];
         dialect.getTransactions()
                 .runInSavepoint(() -> session.scanRows(probe, result -> isConvertible[0] = result.getLong(1) == 0));

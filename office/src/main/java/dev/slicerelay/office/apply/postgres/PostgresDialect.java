@@ -15,6 +15,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
@@ -79,6 +80,18 @@ final class PostgresDialect implements Dialect {
     @Override
     public TableName getTableName(Table table) {
         return new TableName(table.namespace(), table.name());
+    }
+
+    @Override
+    public String readRowSource(TableName table) throws SQLException {
+        return InheritanceChildren.readRowSource(session, table);
+    }
+
+    @Override
+    public SqlSession.SqlAction detachInheritanceChildren(List<Table> tables) throws SQLException {
+        InheritanceChildren children = new InheritanceChildren(this);
+        children.detachChildren(tables);
+        return children::attachChildren;
     }
 
     @Override

@@ -47,6 +47,6 @@ final class PostgresLocalValueSyntax implements LocalValueSyntax {
 
     @Override
     public String formatUpdatePrefix(LocalTable table) {
-        return "UPDATE " + table.name().toSql();
+        return "UPDATE " + table.formatRowSource();
     }
 }

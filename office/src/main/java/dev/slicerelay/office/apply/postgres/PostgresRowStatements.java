@@ -267,7 +267,8 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public BitSet tryLockRows(BoundTable table, RowBatch keys) throws SQLException {
-        Lookup lookup = new Lookup("1", table.getSqlName(), table.getRowLookup().matches(), false);
+        Lookup lookup =
+                new Lookup("1", table.getRowSource(), table.getRowLookup().matches(), false);
         BitSet lockedIndexes = new BitSet();
         executeQuery(ArrayStatement.createQuery(lookup), keys, (index, _) -> lockedIndexes.set(index));
         executeQuery(

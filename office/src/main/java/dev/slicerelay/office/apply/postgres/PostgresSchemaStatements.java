@@ -119,7 +119,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public boolean canConvert(TableName table, Column from, Column to) throws SQLException {
-        return new PostgresConversions(dialect).canConvert(table, from.name(), to.sqlType());
+        return new PostgresConversions(dialect).canConvert(dialect.readRowSource(table), from.name(), to.sqlType());
     }
 
     @Override

@@ -207,7 +207,7 @@ final class PostgresUserTypes implements UserTypes {
         for (MarkedColumn marked : columns) {
             String type = marked.column().sqlType();
             if (new PostgresConversions(dialect)
-                    .canConvert(marked.table(), marked.column().name(), type)) {
+                    .canConvert(marked.table().toSql(), marked.column().name(), type)) {
                 finalTargets.add(marked.createTarget(type));
                 continue;
             }

@@ -45,14 +45,14 @@ final class RowReplacement {
         String isStaged = "p.tableoid = _slicerelay_oid AND p.ctid = _slicerelay_ctid";
         for (String childQuery :
                 session.queryList(DELETE_ACTION_QUERIES, result -> result.getString(1), table.getSqlName())) {
-            if (session.hasRows("SELECT 1 FROM " + stagingName + ", " + table.getSqlName() + " p WHERE " + isStaged
+            if (session.hasRows("SELECT 1 FROM " + stagingName + ", " + table.getRowSource() + " p WHERE " + isStaged
                     + " AND EXISTS (" + childQuery + ")")) {
                 throw new RejectedWriteException("deleting the row would run the action of a foreign key");
             }
         }
         return session.executeUpdate(
                 "WITH _slicerelay_staged AS (DELETE FROM " + stagingName
-                        + " RETURNING *), _slicerelay_deleted AS (DELETE FROM " + table.getSqlName()
+                        + " RETURNING *), _slicerelay_deleted AS (DELETE FROM " + table.getRowSource()
                         + " p USING _slicerelay_staged s WHERE " + isStaged + " RETURNING "
                         + SqlText.joinEach(
                                 table.getWritableColumns(), ", ", column -> "s." + table.getSqlColumn(column))

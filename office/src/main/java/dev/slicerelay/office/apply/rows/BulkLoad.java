@@ -139,7 +139,7 @@ final class BulkLoad {
             return;
         }
         if (tableRowCount < 0) {
-            tableRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getSqlName());
+            tableRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getRowSource());
         }
         if (lookahead.isOneRun(firstRow, tableRowCount / TABLE_ROWS_PER_RUN_ROW)) {
             unindexedTables.put(runTable, table.getLocal());

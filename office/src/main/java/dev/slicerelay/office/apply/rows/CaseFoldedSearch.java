@@ -143,7 +143,7 @@ final class CaseFoldedSearch {
     private void scanEntries(KeyEnd end, EntryConsumer consumer) throws SQLException {
         dialect.getSession()
                 .scanRows(
-                        "SELECT " + formatOutputs(end) + " FROM " + end.table().getSqlName(),
+                        "SELECT " + formatOutputs(end) + " FROM " + end.table().getRowSource(),
                         result -> readEntry(end, result, consumer));
     }
 

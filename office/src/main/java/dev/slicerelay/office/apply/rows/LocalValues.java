@@ -141,7 +141,7 @@ public final class LocalValues {
             statements.findMatches(
                     new Lookup(
                             formatEntryQuery("v.row_key", table, saved),
-                            table.getSqlName() + " AS p",
+                            table.getRowSource() + " AS p",
                             table.getRowLookup().matches(),
                             false),
                     keys,
@@ -274,7 +274,7 @@ public final class LocalValues {
                 + formatEntryQuery("v.value", table, saved) + " OR NOT EXISTS " + formatEntryQuery("1", table, saved);
         List<Integer> outdated = new ArrayList<>();
         statements.findMatches(
-                new Lookup(differs, table.getSqlName() + " AS p", matchKey(table), false),
+                new Lookup(differs, table.getRowSource() + " AS p", matchKey(table), false),
                 restored,
                 (index, result) -> {
                     if (result.getBoolean(1)) {
@@ -389,7 +389,7 @@ public final class LocalValues {
         List<Column> key = table.getColumns(entryKey);
         return "SELECT " + formatEntryKey(table, local, new SavedColumn(key, column))
                 + ", " + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " FROM "
-                + local.name().toSql()
+                + local.formatRowSource()
                 + " AS p";
     }
 

@@ -175,12 +175,35 @@ final class ReferenceChecker {
                         false));
                 continue;
             }
+            if (reference != null
+                    && timing == Timing.BEFORE_GROUP_WRITE
+                    && reference.getForeignKey().childTable() == table.getIndex()) {
+                checkChildrenInBatch(reference, releasing, changes);
+            }
             writer.isolateRefusals(releasing, part -> findChildren(table, link, part, timing), (change, error) -> {
                 // No child has a value that its type cannot hold.
                 if (!ChangeWriter.isDataException(error)) {
                     writer.markRefused(change, error);
                 }
             });
+        }
+    }
+
+    /** Retains each of the {@code releasing} updates whose action could reach a row that {@code batch} writes. */
+    private void checkChildrenInBatch(Reference reference, List<Change> releasing, List<Change> batch) {
+        Map<ByteBuffer, Change> childrenByValue = new LinkedHashMap<>();
+        for (Change change : batch) {
+            byte[] value = change.isDelete() ? null : reference.encodeChild(change.getImage());
+            if (value != null) {
+                childrenByValue.put(ByteBuffer.wrap(value), change);
+            }
+        }
+        for (Change change : releasing) {
+            byte[] value = change.isDelete() ? null : reference.encodeParent(change.getStoredImage());
+            Change child = value == null ? null : childrenByValue.get(ByteBuffer.wrap(value));
+            if (child != null) {
+                change.pendingCause = PendingCause.forChild(pending.formatLabel(child), false);
+            }
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
@@ -82,15 +81,6 @@ class OpenMigrationIssuesTest {
         KnownIssue.expectFailure(
                 "A local object stops an office when a key gets a type to which its values cannot be converted",
                 () -> assertThat(error).isNull());
-    }
-
-    @Test
-    void inheritanceChildDoesNotStopARemoval() throws SQLException {
-        office.executeSql("CREATE TABLE local_item () INHERITS (item)");
-
-        KnownIssue.expectFailure(
-                "An inheritance child of a replicated table stops an office",
-                () -> assertThatCode(() -> office.deliverChanges("-item|B")).doesNotThrowAnyException());
     }
 
     private List<Warning.Kind> listWarningKinds() {

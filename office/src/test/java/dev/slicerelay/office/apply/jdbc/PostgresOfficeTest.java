@@ -107,11 +107,9 @@ class PostgresOfficeTest {
         office.deliverChanges();
         office.executeSql("CREATE TABLE local_product () INHERITS (product)", "INSERT INTO local_product VALUES (9)");
 
-        assertThatThrownBy(() -> office.reconcileRows("product|2|b|Bean|null"))
-                .hasMessageContainingAll("local_product", "NO INHERIT");
-
-        office.executeSql("ALTER TABLE local_product NO INHERIT product");
         office.reconcileRows("product|2|b|Bean|null");
+
+        assertThat(office.queryRows("SELECT id FROM ONLY product")).containsExactly("2");
         assertThat(office.queryRows("SELECT id FROM local_product")).containsExactly("9");
     }
 

@@ -21,7 +21,7 @@ class ReferenceTransferTest extends OfficeTestBase {
             "ON DELETE CASCADE",
             "ON DELETE SET NULL ON UPDATE SET NULL",
             "ON DELETE RESTRICT ON UPDATE RESTRICT");
-    private static final List<String> TABLES = List.of("team", "staff", "room", "desk", "budget");
+    private List<String> tableNames = List.of("team", "staff", "room", "desk", "budget");
 
     @ParameterizedTest
     @FieldSource("OPTIONS")
@@ -98,6 +98,28 @@ class ReferenceTransferTest extends OfficeTestBase {
         }
     }
 
+    @ParameterizedTest
+    @FieldSource("OPTIONS")
+    void followsRandomStatesOfATableThatReferencesItself(String options) throws SQLException {
+        tableNames = List.of("team");
+        office.setSchema(TestSchemas.parseSchema("team: id bigint; code text unique; parent_code text > team.code"));
+        office.executeSql(
+                "CREATE TABLE team (id bigint PRIMARY KEY, code text NOT NULL UNIQUE, parent_code text REFERENCES team (code) "
+                        + options + ")");
+        assertReconciles("team|1|c1|null");
+        assertReconciles("team|1|c2|c1", "team|2|c1|null");
+        Random random = new Random(1);
+        for (int round = 0; round < 25; round++) {
+            List<String> codes = new ArrayList<>(List.of("c1", "c2", "c3", "c4", "c5"));
+            Collections.shuffle(codes, random);
+            List<Integer> ids = random.ints(5, 0, 4).distinct().boxed().toList();
+            assertReconciles(ids.stream()
+                    .map(id -> "team|" + id + "|" + codes.get(id) + "|"
+                            + (random.nextInt(3) == 0 ? "null" : codes.get(ids.get(random.nextInt(ids.size())))))
+                    .toArray(String[]::new));
+        }
+    }
+
     private void createTables(String options) throws SQLException {
         office.setSchema(TestSchemas.parseSchema(
                 "team: id bigint; code integer unique",
@@ -128,7 +150,7 @@ class ReferenceTransferTest extends OfficeTestBase {
 
     private List<String> readRows() throws SQLException {
         List<String> rows = new ArrayList<>();
-        for (String table : TABLES) {
+        for (String table : tableNames) {
             rows.addAll(office.queryRows("SELECT '" + table + "', * FROM " + table));
         }
         return rows;

@@ -7,6 +7,7 @@ FROM pg_class t, LATERAL (
     UNION ALL SELECT 'privileges' WHERE t.relacl IS NOT NULL OR t.relrowsecurity
     UNION ALL SELECT 'column privileges' FROM pg_attribute WHERE attrelid = t.oid AND attacl IS NOT NULL
     UNION ALL SELECT 'comment' FROM pg_description WHERE (classoid, objoid) = (t.tableoid, t.oid)
+    UNION ALL SELECT 'inheritance child' FROM pg_inherits WHERE inhparent = t.oid AND t.relkind = 'r'
     -- Views, rules, policies, defaults, statistics, publications and functions.
     UNION ALL SELECT 'dependent' FROM pg_depend WHERE (refclassid, refobjid) = (t.tableoid, t.oid)
         AND classid <> ALL ('{pg_class,pg_constraint,pg_trigger,pg_type}'::regclass[])

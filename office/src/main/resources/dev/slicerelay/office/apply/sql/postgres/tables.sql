@@ -3,7 +3,7 @@ SELECT n.nspname, t.relname, '',
        EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (t.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(t.oid)))
            AND NOT tgisinternal AND tgname !~ '^(.?|RI_ConstraintTrigger_a_.)_slicerelay_'),
        t.relhasrules,
-    coalesce((SELECT min(inhrelid::regclass::text) FROM pg_inherits WHERE inhparent = t.oid AND t.relkind = 'r'), ''),
+       t.relkind = 'r',
        pn.nspname, p.relname,
        has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(t.oid, 'SELECT') AND NOT row_security_active(t.oid),
        has_table_privilege(t.oid, 'TRIGGER') AND current_setting('track_counts')::boolean,
