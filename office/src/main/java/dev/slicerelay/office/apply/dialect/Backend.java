@@ -13,6 +13,9 @@ public interface Backend extends AutoCloseable {
     /** Erases deleted values from the files, if the office process owns them. No transaction of the office may be open. */
     default void eraseRemovedValues() throws SQLException {}
 
+    /** Makes the writer's next transaction compile local functions again. Only the writer's thread may call it. */
+    default void invalidateFunctions() {}
+
     /** Reports that a call on the writer has returned, so that the office is not blocked on the database. */
     default void recordProgress() {}
 

@@ -12,6 +12,7 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** The DDL of an office database. This class has the statements that both dialects share. */
 public abstract class SchemaStatements {
@@ -68,6 +69,25 @@ public abstract class SchemaStatements {
 
     /** Retypes a column, already named as {@code to}, that {@link #canConvert} rejects. Converts each value that has an equivalent. */
     public abstract void convertColumn(TableName table, Column from, Column to) throws SQLException;
+
+    /**
+     * Converts the local values that reference {@code from} of {@code table} as the column will be, if the database does not compare
+     * values of the two types. Precedes all changes of columns.
+     *
+     * @param isConvertible the result of {@link #canConvert}
+     * @param isReplicated tests whether a table's column is replicated, and so has its own conversion
+     */
+    public void convertReferences(
+            TableName table, Column from, Column to, boolean isConvertible, BiPredicate<TableName, String> isReplicated)
+            throws SQLException {}
+
+    /** Locks {@code table} for DDL and returns true, or returns false without waiting if another transaction uses it. */
+    public boolean tryLockTable(TableName table) throws SQLException {
+        return true;
+    }
+
+    /** Drops the unique indexes that use {@code columnName} and under which rows can collide when it is NULL. */
+    public abstract void dropNullRejectingIndexes(TableName table, String columnName) throws SQLException;
 
     /** Retypes a column and sets it to NULL. */
     public void discardValues(TableName table, Column column) throws SQLException {

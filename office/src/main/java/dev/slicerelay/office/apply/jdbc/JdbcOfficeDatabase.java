@@ -114,11 +114,20 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                             "the delivery starts at " + from + ", but the office is at " + current.getPosition());
                 }
                 Schema stored = current.getSchema();
-                if (stored != null && !stored.equals(schema)) {
+                boolean isMigration = stored != null && !stored.equals(schema);
+                if (isMigration) {
                     // In PostgreSQL, DDL would wait for their table locks.
                     comparisons.forEach(JdbcComparisonSnapshot::close);
+                    backend.invalidateFunctions();
                 }
-                current.applyDelivery(schema, to, chunks, expectedRowCount);
+                try {
+                    current.applyDelivery(schema, to, chunks, expectedRowCount);
+                } finally {
+                    if (isMigration) {
+                        // A trigger may have fired before the DDL, or after DDL that was rolled back.
+                        backend.invalidateFunctions();
+                    }
+                }
                 if (!schema.equals(stored)) {
                     convertColumns(current);
                 }

@@ -54,6 +54,7 @@ public final class Migration {
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
+    private final List<String> dropProblems = new ArrayList<>();
     private final Map<Integer, Map<Integer, String>> unwrittenValuesByTable = new TreeMap<>();
     private final Map<Long, Table> storedTablesById = new HashMap<>();
 
@@ -133,7 +134,10 @@ public final class Migration {
             new TableSetMigration(dialect, objects, reloads).migrateTables(catalog, stored, removals, mappings);
         } else if (!createdTables.isEmpty()) {
             LocalNames.renameRelations(dialect, catalog, List.of(), schema, mappings);
+        } else if (stored != null) {
+            dropUnreferencedIndexes(catalog);
         }
+        RetypedReferences.convertValues(dialect, mappings);
         for (Map.Entry<Integer, TableMapping> entry : mappingsByTable.entrySet()) {
             TableMapping mapping = entry.getValue();
             if (mapping.previous() != null && (mapping.isAltered() || restoredObjects)) {
@@ -158,6 +162,23 @@ public final class Migration {
                 key -> createdTables.get(key.childTable())
                         && objects.isDeclarable(key, migrated)
                         && problems.isEmpty());
+    }
+
+    /** Waits for no reader, because the delivery does not depend on it. A problem makes the next retry repeat it. */
+    private void dropUnreferencedIndexes(LocalCatalog catalog) throws SQLException {
+        for (TableMapping mapping : mappings) {
+            TableName table = mapping.local().name();
+            for (LocalTable.LocalIndex index : objects.listUnreferencedIndexes(catalog, mapping.local())) {
+                if (statements.tryLockTable(table)
+                        && dialect.getTransactions()
+                                        .runInSavepoint(() -> session.executeSql(index.formatDropStatement(table)))
+                                == null) {
+                    changedCatalog = true;
+                } else {
+                    dropProblems.add("table " + table + ": the obsolete index " + index.name() + " is in use");
+                }
+            }
+        }
     }
 
     private Map<Integer, TableMapping> mapTables(LocalCatalog catalog) throws SQLException {
@@ -261,6 +282,7 @@ public final class Migration {
             problems.clear();
             createIndexes(table -> true);
         }
+        problems.addAll(dropProblems);
         if (!clearedColumns.isEmpty()
                 || keys.hasReloadedTable()
                 || mappings.stream().anyMatch(TableMapping::reloaded)) {

@@ -150,6 +150,13 @@ final class SchemaObjects {
         }
     }
 
+    /** Returns the unique indexes of {@code table} that {@link #dropObsoleteObjects} kept for a foreign key that no longer exists. */
+    List<LocalIndex> listUnreferencedIndexes(LocalCatalog catalog, LocalTable table) {
+        return table.indexes().stream()
+                .filter(index -> index.unique() && isObsolete(index, names) && !isReferenced(catalog, table, index))
+                .toList();
+    }
+
     /** Returns the statements that create the indexes that {@code local} lacks. */
     List<String> listMissingIndexes(int table, LocalTable local) {
         List<String> statements = new ArrayList<>();

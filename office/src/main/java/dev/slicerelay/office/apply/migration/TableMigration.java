@@ -143,9 +143,15 @@ final class TableMigration {
 
     private void clearColumn(String column, String condition) throws SQLException {
         allowNulls(column, column);
-        if (dialect.getTransactions().runInSavepoint(() -> statements.clearColumn(name, column, condition)) != null) {
-            allowGeneratedNulls();
-            statements.clearColumn(name, column, condition);
+        SqlSession.SqlAction clear = () -> statements.clearColumn(name, column, condition);
+        if (dialect.getTransactions().runInSavepoint(clear) == null) {
+            return;
+        }
+        allowGeneratedNulls();
+        if (dialect.getTransactions().runInSavepoint(clear) != null) {
+            LOG.warn("Dropping the unique indexes that keep column {} of table {} from being NULL", column, name);
+            statements.dropNullRejectingIndexes(name, column);
+            clear.run();
         }
     }
 
@@ -196,17 +202,39 @@ final class TableMigration {
         catalog.getForeignKeysFrom(name).forEach(key -> keyColumns.addAll(key.childColumns()));
         catalog.getForeignKeysTo(name).forEach(key -> keyColumns.addAll(key.parentColumns()));
         Column target = new Column(column.id(), newName, column.kind(), column.scale(), column.sqlType(), false);
-        if (keyColumns.contains(currentName)
-                || dialect.getTransactions()
-                                .runInSavepoint(
-                                        () -> statements.retypeColumn(name, target, SqlText.quoteName(currentName)))
-                        != null) {
+        if (keyColumns.contains(currentName) || !tryCopyValues(catalog.getTable(name), currentName, target)) {
             statements.renameColumn(name, newName, unusedName);
             statements.renameColumn(name, currentName, newName);
         } else {
             statements.renameColumn(name, currentName, unusedName);
             removeColumn(unusedName);
         }
+    }
+
+    /** Returns whether it has copied {@code sourceName} to {@code target}, whose type stays if a local object prevents its change. */
+    private boolean tryCopyValues(LocalTable table, String sourceName, Column target) throws SQLException {
+        String source = SqlText.quoteName(sourceName);
+        SQLException error =
+                dialect.getTransactions().runInSavepoint(() -> statements.retypeColumn(name, target, source));
+        if (error == null) {
+            return true;
+        }
+        LocalTable.LocalColumn localColumn = table.getColumn(target.name());
+        String sourceText = "CAST(" + source + " AS TEXT)";
+        SqlSession.SqlAction copy = () -> {
+            boolean hasSameType =
+                    localColumn.type().equals(table.getColumn(sourceName).type());
+            if (!hasSameType) {
+                dialect.getUserTypes().getDeferredTypes().keepType(name, target, false, error);
+            }
+            String value = hasSameType ? source : "CAST(" + sourceText + " AS " + localColumn.castType() + ")";
+            statements.runDespiteViolatedChecks(name, () -> statements.fillColumn(table, target.name(), value));
+            if (session.hasRows("SELECT 1 FROM " + name.toSql() + " WHERE CAST(" + SqlText.quoteName(target.name())
+                    + " AS TEXT) IS DISTINCT FROM " + sourceText)) {
+                throw error;
+            }
+        };
+        return dialect.getTransactions().runInSavepoint(copy) == null;
     }
 
     private void migrateColumn(ColumnMapping columnMapping) throws SQLException {
@@ -268,8 +296,8 @@ final class TableMigration {
             return true;
         }
         if (!column.get().generated()
-                && !session.hasRows(
-                        "SELECT 1 FROM " + name.toSql() + " WHERE " + SqlText.quoteName(columnName) + " IS NOT NULL")
+                // IS NOT NULL is false for a composite value with a NULL field, which count includes.
+                && session.queryLong("SELECT count(" + SqlText.quoteName(columnName) + ") FROM " + name.toSql()) == 0
                 && !hasSavedValues(column.get().name())) {
             return false;
         }

@@ -11,9 +11,11 @@ import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Properties;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.QueryExecutor;
 
@@ -28,6 +30,7 @@ public final class PostgresBackend implements Backend {
     private final PostgresUrl url;
     private final ServerWatchdog watchdog;
     private volatile boolean sessionVerified;
+    private volatile @Nullable SqlSession writerSession;
 
     public PostgresBackend(PostgresUrl url) {
         this.url = url;
@@ -37,8 +40,10 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openWriter() throws SQLException {
         try {
-            return openConnection("SELECT pg_advisory_lock(" + LOCK_KEY
+            Dialect writer = openConnection("SELECT pg_advisory_lock(" + LOCK_KEY
                     + "); SET slicerelay.applying = on; SET slicerelay.guarding = on");
+            writerSession = writer.getSession();
+            return writer;
         } catch (SQLException e) {
             if (TableLocks.LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
                 throw new ConfigurationException("another office process is using the database " + url, e);
@@ -51,6 +56,14 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openReader() throws SQLException {
         return openConnection("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    }
+
+    @Override
+    public void invalidateFunctions() {
+        SqlSession session = writerSession;
+        if (session != null) {
+            session.markFunctionsStale();
+        }
     }
 
     @Override
@@ -75,6 +88,19 @@ public final class PostgresBackend implements Backend {
     }
 
     private Dialect openConnection(String setupSql) throws SQLException {
+        SqlSession session = new SqlSession(() -> openConfiguredConnection(setupSql));
+        try {
+            session.getConnection().setAutoCommit(true);
+            int moneyFractionDigits = (int) session.queryLong("SELECT scale(0::money::numeric)");
+            session.getConnection().setAutoCommit(false);
+            return new PostgresDialect(session, new PostgresValueCodec(surrogates, moneyFractionDigits));
+        } catch (SQLException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    private Connection openConfiguredConnection(String setupSql) throws SQLException {
         Properties properties = url.properties();
         properties.putIfAbsent("ApplicationName", "slicerelay office");
         // With binary transfer, getString returns the driver's text form instead of the server's.
@@ -97,9 +123,8 @@ public final class PostgresBackend implements Backend {
             }
             session.executeScript("postgres/session");
             session.executeSql(setupSql);
-            int moneyFractionDigits = (int) session.queryLong("SELECT scale(0::money::numeric)");
             session.getConnection().setAutoCommit(false);
-            return new PostgresDialect(session, new PostgresValueCodec(surrogates, moneyFractionDigits));
+            return session.getConnection();
         } catch (SQLException | ConfigurationException e) {
             session.close();
             throw e;

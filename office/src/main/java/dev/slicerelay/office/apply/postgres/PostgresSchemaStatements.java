@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLState;
 
 /** PostgreSQL's DDL. */
 final class PostgresSchemaStatements extends SchemaStatements {
@@ -133,6 +134,16 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public boolean tryLockTable(TableName table) throws SQLException {
+        return TableLocks.tryLockTable(session, table);
+    }
+
+    @Override
+    public void dropNullRejectingIndexes(TableName table, String columnName) throws SQLException {
+        new TableRewrite(dialect).dropObjects("postgres/column-unique-indexes", table, columnName);
+    }
+
+    @Override
     public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
         // Later inserts omit the column. NULL also overrides the default of a domain.
         String alterColumn = "ALTER COLUMN " + SqlText.quoteName(columnName);
@@ -201,6 +212,22 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public void addColumn(TableName table, Column column) throws SQLException {
+        SQLException error = dialect.getTransactions().runInSavepoint(() -> addColumnWithDefault(table, column));
+        if (error == null) {
+            return;
+        }
+        if (column.initialValue() == null
+                || !PSQLState.NOT_IMPLEMENTED.getState().equals(error.getSQLState())) {
+            throw error;
+        }
+        // PostgreSQL refuses a default while a column of another table has this table's row type.
+        super.addColumn(table, column.withInitialValue(null));
+        LocalTable local = dialect.readCatalog().getTable(table);
+        String value = column.userType() == null ? formatInitialValue(column) : userTypes.formatInitialValue(column);
+        runDespiteViolatedChecks(table, () -> fillColumn(local, column.name(), value));
+    }
+
+    private void addColumnWithDefault(TableName table, Column column) throws SQLException {
         if (column.userType() == null || column.initialValue() == null) {
             super.addColumn(table, column);
         } else if (dialect.getTransactions()

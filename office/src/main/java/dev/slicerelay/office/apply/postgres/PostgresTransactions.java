@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
@@ -11,6 +12,8 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** The transactions of a PostgreSQL connection. */
 final class PostgresTransactions extends Transactions {
@@ -51,11 +54,26 @@ final class PostgresTransactions extends Transactions {
 
     @Override
     public void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException {
+        discardStaleFunctions();
         if (isLoad) {
             rowStatements.prepareLoad();
         }
         if (needsDeferral) {
             session.executeUpdate(DEFER_CONSTRAINTS);
+        }
+    }
+
+    /** PL/pgSQL keeps the types of record fields and of {@code %TYPE} variables until the session ends, even after DISCARD ALL. */
+    private void discardStaleFunctions() throws SQLException {
+        if (session.getConnection().unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE
+                && session.pollStaleFunctions()
+                && session.hasRows("SELECT 1 FROM pg_proc JOIN pg_language l ON l.oid = prolang"
+                        + " WHERE lanispl AND proname <> '_slicerelay_notify'")) {
+            try {
+                session.replaceConnection();
+            } catch (ConfigurationException e) {
+                throw new SQLException(e.getMessage(), e);
+            }
         }
     }
 

@@ -49,6 +49,21 @@ final class TableLocks {
         acquireLocks(session, listLocks(session, tables, mode, false));
     }
 
+    /** Locks {@code table} for DDL and returns true, or returns false without waiting if it is in use. */
+    static boolean tryLockTable(SqlSession session, TableName table) throws SQLException {
+        session.executeSql("SAVEPOINT _slicerelay");
+        try {
+            session.executeSql("LOCK " + table.toSql() + " NOWAIT; RELEASE _slicerelay");
+            return true;
+        } catch (SQLException e) {
+            if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+                throw e;
+            }
+            session.executeSql("ROLLBACK TO _slicerelay; RELEASE _slicerelay");
+            return false;
+        }
+    }
+
     /** Skips the tables of other roles, whose DDL fails with a specific error. */
     private static List<TableLock> listLocks(
             SqlSession session, Collection<TableName> tables, String mode, boolean isOptional) throws SQLException {

@@ -78,7 +78,8 @@ final class TableRewrite {
                         table.toSql(),
                         column);
         String action = "ALTER COLUMN " + SqlText.quoteName(column) + " TYPE " + type
-                + (isAssignment ? "" : " USING " + expression);
+                + readCollateClause(table, column, type) + (isAssignment ? "" : " USING " + expression);
+        session.markFunctionsStale();
         runAlteration(
                 table,
                 column,
@@ -86,6 +87,18 @@ final class TableRewrite {
                         table, column, () -> dialect.getSchemaStatements().alterTable(table, action)));
         // A prepared statement fails once its result type has changed.
         session.executeSql("DEALLOCATE ALL");
+    }
+
+    /** Returns the clause that keeps a local collation of {@code column}, or "" if it has none or {@code type} allows none. */
+    private String readCollateClause(TableName table, String column, String type) throws SQLException {
+        return String.join(
+                "",
+                session.queryList(
+                        SqlText.loadResource("postgres/column-collation"),
+                        result -> result.getString(1),
+                        table.toSql(),
+                        column,
+                        type));
     }
 
     /** Runs {@code alteration} of {@code column}. A default that is invalid with the new type is dropped, as it was at the source. */

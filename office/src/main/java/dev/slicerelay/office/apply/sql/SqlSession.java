@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreStatement;
 
@@ -17,8 +18,16 @@ public final class SqlSession implements AutoCloseable {
     private static final int MAX_CACHED_STATEMENTS = 192;
     private static final int FETCH_ROW_COUNT = 512;
 
-    private final Connection connection;
+    private final @Nullable ConnectionFactory connectionFactory;
     private final LinkedHashMap<String, PreparedStatement> statements = new LinkedHashMap<>(16, 0.75f, true);
+    private Connection connection;
+    private boolean hasStaleFunctions;
+
+    /** Opens a configured connection. */
+    @FunctionalInterface
+    public interface ConnectionFactory {
+        Connection openConnection() throws SQLException;
+    }
 
     /** A consumer that uses a database. */
     @FunctionalInterface
@@ -34,6 +43,32 @@ public final class SqlSession implements AutoCloseable {
 
     public SqlSession(Connection connection) {
         this.connection = connection;
+        connectionFactory = null;
+    }
+
+    /** Opens a session that supports {@link #replaceConnection}. */
+    public SqlSession(ConnectionFactory connectionFactory) throws SQLException {
+        this.connectionFactory = connectionFactory;
+        connection = connectionFactory.openConnection();
+    }
+
+    /** Records that the server may have compiled functions for this connection with column types that no longer apply. */
+    public void markFunctionsStale() {
+        hasStaleFunctions = true;
+    }
+
+    /** Returns whether {@link #markFunctionsStale} was called since the last poll. */
+    public boolean pollStaleFunctions() {
+        boolean result = hasStaleFunctions;
+        hasStaleFunctions = false;
+        return result;
+    }
+
+    /** Closes the connection, which releases its locks, and opens another. If that fails, the session stays closed. */
+    public void replaceConnection() throws SQLException {
+        statements.clear();
+        connection.close();
+        connection = Objects.requireNonNull(connectionFactory).openConnection();
     }
 
     public Connection getConnection() {

@@ -11,12 +11,15 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a full-text index valid whose {@code content} option names a table. The index reads that table's columns by its own
  * column names, and no rename edits it. It is therefore pointed at a view, which follows every rename.
  */
 final class FullTextContent {
+    private static final Logger LOG = LoggerFactory.getLogger(FullTextContent.class);
     private static final String VALUE = "\\s*=\\s*('(?:[^']|'')*'|\"(?:[^\"]|\"\")*\"|`[^`]*`|\\[[^]]*]|[^\\s,)]+)";
     private static final Pattern CONTENT_OPTION = Pattern.compile("(?i)[(,]\\s*content" + VALUE);
     private static final Pattern ROWID_OPTION = Pattern.compile("(?i)[(,]\\s*content_rowid" + VALUE);
@@ -31,15 +34,70 @@ final class FullTextContent {
 
     /** Precedes a rename of {@code column}, or of {@code table} if that is null. Skips an index that this connection cannot open. */
     void interposeViews(TableName table, @Nullable String column) throws SQLException {
-        for (Map.Entry<String, String> index : session.queryList(
-                "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE 'CREATE VIRTUAL TABLE%USING%fts%'",
-                result -> Map.entry(result.getString(1), result.getString(2)))) {
+        for (Map.Entry<String, String> index : readIndexes()) {
             Matcher content = CONTENT_OPTION.matcher(index.getValue());
             if (content.find() && isSameName(SqliteTableDefinition.unquoteName(content.group(1)), table.name())) {
                 dialect.getTransactions()
                         .runInSavepoint(() -> interposeView(index.getKey(), index.getValue(), content, table, column));
             }
         }
+    }
+
+    /** Follows a change of the values of {@code column} that fired no trigger, and rebuilds the indexes that may contain them. */
+    void rebuildIndexes(TableName table, String column) throws SQLException {
+        for (Map.Entry<String, String> index : readIndexes()) {
+            Matcher content = CONTENT_OPTION.matcher(index.getValue());
+            if (!content.find()) {
+                continue;
+            }
+            String source = SqliteTableDefinition.unquoteName(content.group(1));
+            if (isSameName(source, table.name())
+                    ? mentionsName(index.getValue(), column)
+                    : listViews(table).stream().anyMatch(view -> isSameName(view, source))) {
+                rebuildIndex(index.getKey());
+            }
+        }
+    }
+
+    private void rebuildIndex(String index) throws SQLException {
+        String name = SqlText.quoteName(index);
+        SQLException error = dialect.getTransactions()
+                .runInSavepoint(() -> session.executeSql("INSERT INTO " + name + " (" + name + ") VALUES ('rebuild')"));
+        if (error != null) {
+            LOG.warn(
+                    "Full-text index {} is outdated after a migration, and cannot be rebuilt: {}",
+                    index,
+                    dialect.describeError(error));
+        }
+    }
+
+    /** Returns the views whose definitions mention {@code table} or another such view. */
+    private List<String> listViews(TableName table) throws SQLException {
+        List<Map.Entry<String, String>> views = session.queryList(
+                "SELECT name, sql FROM sqlite_schema WHERE type = 'view'",
+                result -> Map.entry(result.getString(1), result.getString(2)));
+        List<String> names = new ArrayList<>(List.of(table.name()));
+        for (int index = 0; index < names.size(); index++) {
+            for (Map.Entry<String, String> view : views) {
+                if (!names.contains(view.getKey()) && mentionsName(view.getValue(), names.get(index))) {
+                    names.add(view.getKey());
+                }
+            }
+        }
+        return names.subList(1, names.size());
+    }
+
+    private static boolean mentionsName(String sql, String name) {
+        return sql.contains(SqlText.quoteName(name))
+                || Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
+                        .matcher(sql)
+                        .find();
+    }
+
+    private List<Map.Entry<String, String>> readIndexes() throws SQLException {
+        return session.queryList(
+                "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE 'CREATE VIRTUAL TABLE%USING%fts%'",
+                result -> Map.entry(result.getString(1), result.getString(2)));
     }
 
     private void interposeView(

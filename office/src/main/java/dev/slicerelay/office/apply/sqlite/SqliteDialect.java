@@ -111,6 +111,8 @@ final class SqliteDialect implements Dialect {
         }
         return switch (sqliteError.getResultCode()) {
             case SQLITE_CONSTRAINT_UNIQUE, SQLITE_CONSTRAINT_PRIMARYKEY -> ErrorClass.CONFLICT;
+            // A trigger has found a full-text index inconsistent with its content. The file is intact.
+            case SQLITE_CORRUPT_VTAB -> ErrorClass.REFUSAL;
             case SQLITE_CONSTRAINT_TRIGGER ->
                 describeError(error).startsWith(SqliteTriggerGuard.UNIQUE_MESSAGE)
                         ? ErrorClass.CONFLICT

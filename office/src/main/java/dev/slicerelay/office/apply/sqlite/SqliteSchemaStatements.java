@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -124,7 +125,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         runWithPragma("writable_schema", action);
     }
 
-    private void runWithPragma(String pragma, SqlAction action) throws SQLException {
+    void runWithPragma(String pragma, SqlAction action) throws SQLException {
         session.executeSql("PRAGMA " + pragma + " = ON");
         try {
             action.run();
@@ -201,6 +202,18 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 name -> SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
                         ? expression
                         : SqlText.quoteName(name));
+        new FullTextContent(dialect).rebuildIndexes(table, column.name());
+    }
+
+    @Override
+    public void convertReferences(
+            TableName table, Column from, Column to, boolean isConvertible, BiPredicate<TableName, String> isReplicated)
+            throws SQLException {
+        UnaryOperator<String> formatValue = name -> isConvertible
+                ? formatConversion(name, to)
+                : SqliteConversions.formatConversion(
+                        from, new Column(to.id(), name, to.kind(), to.scale(), to.sqlType(), false));
+        new ReferenceConversion(dialect, formatValue, isReplicated).convertChildren(table, from.name());
     }
 
     @Override
@@ -336,6 +349,35 @@ final class SqliteSchemaStatements extends SchemaStatements {
         SqliteTableDefinition definition = readDefinition(table);
         definition.removeDefault(columnName);
         writeDefinitions(Map.of(table, definition));
+        new FullTextContent(dialect).rebuildIndexes(table, columnName);
+    }
+
+    @Override
+    public void dropNullRejectingIndexes(TableName table, String columnName) throws SQLException {
+        for (String index : listDependents(table, columnName, "index")) {
+            if (session.hasRows(
+                    "SELECT 1 FROM pragma_index_list(?) i, pragma_index_info(i.name) c"
+                            + " WHERE i.name = ? AND i.\"unique\" AND (i.partial OR c.name ISNULL)",
+                    table.name(),
+                    index)) {
+                session.executeSql("DROP INDEX " + SqlText.quoteName(index));
+            }
+        }
+    }
+
+    /** Returns the objects of {@code type} that name a column. SQLite records no dependencies, but a rename edits those objects. */
+    private List<String> listDependents(TableName table, String columnName, String type) throws SQLException {
+        String probe = SqlText.OWN_PREFIX + "dependency";
+        session.executeSql("SAVEPOINT dependents");
+        renameColumn(table, columnName, probe);
+        List<String> names = session.queryList(
+                "SELECT name FROM sqlite_schema WHERE type = ? AND instr(sql, ?)",
+                result -> result.getString(1),
+                type,
+                probe);
+        session.executeSql("ROLLBACK TO dependents");
+        session.executeSql("RELEASE dependents");
+        return names;
     }
 
     @Override

@@ -1,0 +1,46 @@
+package dev.slicerelay.office.apply.migration;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
+import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.BiPredicate;
+
+/** Keeps local children with their parents when a referenced column is retyped. {@link KeyMigration} does that for a table's key. */
+final class RetypedReferences {
+    private RetypedReferences() {}
+
+    /** Follows the renames of tables, and precedes all changes of columns. */
+    static void convertValues(Dialect dialect, List<TableMapping> mappings) throws SQLException {
+        BiPredicate<TableName, String> isReplicated = (table, column) -> mappings.stream()
+                .anyMatch(mapping -> isSameName(
+                                mapping, dialect.getTableName(mapping.table()).name(), table.name())
+                        && mapping.columns().stream()
+                                .map(ColumnMapping::previous)
+                                .anyMatch(
+                                        previous -> previous != null && isSameName(mapping, previous.name(), column)));
+        for (TableMapping mapping : mappings) {
+            for (ColumnMapping column : mapping.columns()) {
+                Column previous = column.previous();
+                if (previous != null
+                        && column.retyped()
+                        && !mapping.listKeyColumns().contains(column)) {
+                    dialect.getSchemaStatements()
+                            .convertReferences(
+                                    dialect.getTableName(mapping.table()),
+                                    previous,
+                                    column.column(),
+                                    !column.expression().equals(SchemaMapping.UNKNOWN_VALUE),
+                                    isReplicated);
+                }
+            }
+        }
+    }
+
+    private static boolean isSameName(TableMapping mapping, String first, String second) {
+        return mapping.local().nameOrder().compare(first, second) == 0;
+    }
+}

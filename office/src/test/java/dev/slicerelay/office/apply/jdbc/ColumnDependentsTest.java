@@ -1,0 +1,249 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import dev.slicerelay.testkit.KnownIssue;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.PostgresServer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Local triggers, indexes, types and references keep working when a replicated column changes. */
+class ColumnDependentsTest extends OfficeTestBase {
+    @Test
+    void compositeValueWithANullFieldSurvivesWhenItsColumnNameIsTaken() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite has no composite types");
+        migrateTable("item: id integer", "item|1");
+        office.executeSql(
+                "CREATE TYPE address AS (street text, unit text)",
+                "ALTER TABLE item ADD address address",
+                "UPDATE item SET address = ROW('Main', NULL)");
+
+        migrateTable("item: id integer; address text", "item|1|source");
+
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|(Main,)|source");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"size numeric", "size#3 numeric"})
+    void triggerThatHasFiredUsesTheNewColumnType(String column) throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite compiles triggers again after DDL");
+        migrateTable("item: id integer; size integer", "item|1|1");
+        office.executeSql(
+                "CREATE TABLE log (field numeric, variable numeric)",
+                "CREATE FUNCTION log_size() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE size_copy item.size%TYPE := new.size;"
+                        + " BEGIN INSERT INTO log VALUES (new.size, size_copy); RETURN NULL; END $$",
+                "CREATE TRIGGER log_size AFTER UPDATE ON item FOR EACH ROW EXECUTE FUNCTION log_size()");
+        office.deliverChanges("~item|1|2");
+
+        migrateTable("item: id integer; " + column, "item|1|2.4");
+        office.deliverChanges("~item|1|3.4");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT * FROM log ORDER BY 1")).containsExactly("2|2", "2.4|2.4", "3.4|3.4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"integer", "bigint"})
+    void generatedColumnAndTriggerFollowAReplacedColumn(String type) throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "no generated column prevents a change of type in SQLite");
+        migrateTable("item: id integer; size integer; new_size " + type, "item|1|1|3", "item|2|2|4");
+        office.executeSql(
+                "ALTER TABLE item ADD twice bigint GENERATED ALWAYS AS (size * 2) STORED",
+                "CREATE TABLE log (id integer)",
+                "CREATE FUNCTION log_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (new.id); RETURN NULL; END $$",
+                "CREATE TRIGGER log_id AFTER UPDATE OF size ON item FOR EACH ROW EXECUTE FUNCTION log_id()");
+
+        migrateTable("item: id integer; size#3 " + type, "item|1|3", "item|2|4");
+        office.deliverChanges("~item|1|7");
+
+        assertThat(office.queryRows("SELECT size, twice FROM item ORDER BY id")).containsExactly("7|14", "4|8");
+        assertThat(office.queryRows("SELECT * FROM log")).containsExactly("1");
+    }
+
+    @Test
+    void localDescendantsFollowARetypedUniqueColumn() throws SQLException {
+        migrateTable("item: id integer; day date unique", "item|1|2024-02-28", "item|2|2024-02-29");
+        office.executeSql(
+                "CREATE TABLE note (day date UNIQUE REFERENCES item (day))",
+                "CREATE TABLE reply (day date REFERENCES note (day))",
+                "INSERT INTO note SELECT day FROM item WHERE id = 1",
+                "INSERT INTO reply SELECT day FROM note");
+
+        migrateTable(
+                "item: id integer; day timestamp without time zone unique",
+                "item|1|2024-02-28 00:00:00",
+                "item|2|2024-02-29 00:00:00");
+        office.deliverChanges("-item|1", "-item|2");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
+        assertThat(office.queryRows("SELECT id FROM item JOIN note USING (day) JOIN reply USING (day)"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void fullTextIndexLosesTheWordsOfADroppedColumn() throws SQLException {
+        createFullTextIndex();
+
+        migrateTable("item: id integer", "item|1", "item|2");
+
+        assertThat(office.queryRows("SELECT rowid FROM search('002')")).isEmpty();
+        office.executeSql("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"item: id integer; body integer", "item: id integer; renamed integer"})
+    void fullTextIndexFindsConvertedValues(String table) throws SQLException {
+        createFullTextIndex();
+
+        migrateTable(table, "item|1|1", "item|2|2");
+
+        assertThat(office.queryRows("SELECT rowid FROM search('2')")).containsExactly("2");
+        assertThat(office.queryRows("SELECT rowid FROM search('002')")).isEmpty();
+    }
+
+    @Test
+    void inconsistentFullTextIndexParksOnlyItsRows() throws SQLException {
+        createFullTextIndex();
+        office.executeSql("INSERT INTO search (search) VALUES ('delete-all')");
+
+        office.deliverChanges("-item|1");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED item|1");
+        office.executeSql("INSERT INTO search (search) VALUES ('rebuild')");
+        office.retryExceptions();
+        assertThat(office.queryRows("SELECT id FROM item")).containsExactly("2");
+    }
+
+    @Test
+    void columnKeepsItsLocalCollationWhileItsTypeAllowsOne() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite cannot alter a collation");
+        migrateTable("item: id integer; name character varying(50)", "item|1|7");
+        office.executeSql("ALTER TABLE item ALTER name TYPE varchar(50) COLLATE \"POSIX\"");
+
+        migrateTable("item: id integer; name character varying(90)", "item|1|7");
+
+        assertThat(office.queryRows("SELECT pg_collation_for(name) FROM item")).containsExactly("\"POSIX\"");
+        migrateTable("item: id integer; name integer", "item|1|7");
+        assertThat(office.queryRows("SELECT name + 1 FROM item")).containsExactly("8");
+    }
+
+    @Test
+    void uniqueExpressionIndexDoesNotStopTheDropOfItsColumn() throws SQLException {
+        migrateTable("item: id integer; size integer; body text", "item|1|1|a", "item|2|1|b");
+        office.executeSql(
+                "CREATE UNIQUE INDEX body_index ON item (size, coalesce(body, ''))",
+                "CREATE UNIQUE INDEX other_index ON item (abs(id))",
+                "CREATE VIEW bodies AS SELECT body FROM item");
+
+        migrateTable("item: id integer; size integer", "item|1|1", "item|2|1", "item|3|1", "item|-1|1");
+
+        assertThat(office.queryRows("SELECT * FROM bodies")).containsExactly("null", "null", "null");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|-1");
+    }
+
+    @Test
+    void addsColumnWithInitialValueToATableWhoseRowTypeIsInUse() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite has no row types");
+        migrateTable("item: id integer", "item|1");
+        office.executeSql("CREATE TABLE history (old_row item)");
+        office.addRefusal("item", "UPDATE", "true");
+        Table table = TestSchemas.parseSchema("item: id integer; size integer").getTable(0);
+        Table extended = new Table(
+                table.id(),
+                table.namespace(),
+                table.name(),
+                List.of(table.columns().getFirst(), table.columns().getLast().withInitialValue("5")),
+                table.keyColumns(),
+                List.of(),
+                List.of());
+        office.setSchema(new Schema(1, List.of(extended), List.of()));
+
+        office.deliverChanges("+item|2|6");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|5", "2|6");
+    }
+
+    @Test
+    void obsoleteUniqueIndexIsDroppedAfterItsLocalForeignKey() throws SQLException {
+        migrateTable("item: id integer; code text unique", "item|1|a");
+        office.executeSql("CREATE TABLE note (code text REFERENCES item (code))");
+        migrateTable("item: id integer; code text", "item|1|a", "item|2|a");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|2");
+
+        office.executeSql("DROP TABLE note", "BEGIN", "SELECT * FROM item");
+        office.deliverChanges("+item|3|c");
+        office.executeSql("COMMIT");
+
+        Polling.waitUntil("the parked row is applied", Duration.ofSeconds(30), () -> {
+            office.retryExceptions();
+            return office.listExceptions().isEmpty();
+        });
+        assertThat(office.queryRows("SELECT code FROM item ORDER BY id")).containsExactly("a", "a", "c");
+    }
+
+    @Test
+    void retainedRowIsNotRoundedWhenTheSourceScalesItsColumn() throws SQLException {
+        migrateTable("item: id integer; cost numeric(10,2)", "item|1|19.99", "item|2|19.99");
+        office.executeSql("CREATE TABLE note (id integer REFERENCES item)", "INSERT INTO note VALUES (2)");
+        office.deliverChanges("-item|2");
+
+        migrateTable("item: id integer; cost integer", "item|1|1999");
+
+        String cost = office.queryRows("SELECT cost FROM item WHERE id = 2").getFirst();
+        KnownIssue.expectFailure(
+                "A retained row is converted by a plain cast, not by the migration's USING expression",
+                () -> assertThat(cost).isIn("19.99", "1999"));
+    }
+
+    @Test
+    void forcedRowSecurityThatAllowsEveryRowStopsNoDelivery() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite has no row security");
+        String role = "role_" + UUID.randomUUID().toString().substring(0, 8);
+        office.executeSql("CREATE ROLE " + role + " LOGIN", "CREATE DATABASE " + role + " OWNER " + role);
+        try (TestOffice restricted = new TestOffice(
+                engine, PostgresServer.getShared().getDatabase(role, role).jdbcUrl())) {
+            restricted.setSchema(TestSchemas.parseSchema("item: id integer"));
+            restricted.reconcileRows("item|1", "item|2");
+            restricted.executeSql(
+                    "ALTER TABLE item ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+                    "CREATE POLICY all_rows ON item USING (true)");
+
+            Throwable error = catchThrowable(() -> restricted.deliverChanges("-item|1"));
+            office.executeSql("ALTER ROLE " + role + " BYPASSRLS");
+            restricted.reconcileRows("item|2");
+
+            KnownIssue.expectFailure(
+                    "Forced row security on a replicated table stops an office",
+                    () -> assertThat(error).isNull());
+        }
+    }
+
+    private void createFullTextIndex() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        migrateTable("item: id integer; body text", "item|1|001", "item|2|002");
+        String delete = "INSERT INTO search (search, rowid, body) VALUES ('delete', old.id, old.body);";
+        String insert = "INSERT INTO search (rowid, body) VALUES (new.id, new.body);";
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING fts5(body, content=item, content_rowid=id)",
+                "INSERT INTO search (search) VALUES ('rebuild')",
+                "CREATE TRIGGER index_insert AFTER INSERT ON item BEGIN " + insert + " END",
+                "CREATE TRIGGER index_delete AFTER DELETE ON item BEGIN " + delete + " END",
+                "CREATE TRIGGER index_update AFTER UPDATE ON item BEGIN " + delete + insert + " END");
+    }
+
+    private void migrateTable(String table, String... rows) {
+        office.setSchema(TestSchemas.parseSchema(table));
+        office.reconcileRows(rows);
+    }
+}
