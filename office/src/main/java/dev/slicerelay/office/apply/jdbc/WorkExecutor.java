@@ -17,6 +17,7 @@ import dev.slicerelay.office.apply.rows.ExceptionMigration;
 import dev.slicerelay.office.apply.rows.OrphanEvictor;
 import dev.slicerelay.office.apply.rows.OrphanTable;
 import dev.slicerelay.office.apply.rows.OutdatedLabels;
+import dev.slicerelay.office.apply.rows.OutdatedReferences;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.PlaceholderRows;
 import dev.slicerelay.office.apply.rows.PlaceholderTable;
@@ -206,7 +207,7 @@ final class WorkExecutor {
             work.action().accept(applier);
         }
         if (!sameSchema) {
-            keys.scanDeletes(bound, applier::applyCheckedChunk);
+            finishKeyChanges(keys, bound, state.pending(), applier, attempt);
             ReferenceChanges references = migration.getReferenceChanges();
             if (references.hasChanges()) {
                 state.pending().queueWaitingChanges();
@@ -258,6 +259,19 @@ final class WorkExecutor {
         }
         placeholders = PlaceholderRows.readRows(dialect, bound.getSchema());
         return bound;
+    }
+
+    private void finishKeyChanges(
+            KeyMigration keys, BoundSchema bound, PendingChanges pending, ChangeApplier applier, SqlAttempt attempt)
+            throws SQLException {
+        OutdatedReferences references = new OutdatedReferences(dialect, pending, applier.getWriter(), () -> {
+            catalogVersion = dialect.readCatalogVersion();
+            if (attempt.strategy() != ApplyStrategy.Isolating.SAVEPOINTS
+                    && dialect.getTransactions().canDeferLocalConstraints()) {
+                dialect.getTransactions().makeLocalConstraintsImmediate(bound).run();
+            }
+        });
+        keys.scanDeletes(bound, references, applier::applyCheckedChunk);
     }
 
     private void saveMigratedExceptions(

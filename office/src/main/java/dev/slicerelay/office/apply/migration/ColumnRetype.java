@@ -39,8 +39,9 @@ final class ColumnRetype {
         if (error == null) {
             return !keepsValues();
         }
-        // The table has been emptied, and no row could return.
+        // The table has been emptied, and no row could return unless the column holds any text.
         if (mapping.reloaded()
+                && !mapping.local().getColumn(from.name()).type().matches("text|character varying")
                 && mapping.table().getColumns(mapping.table().keyColumns()).contains(to)) {
             throw error;
         }

@@ -16,6 +16,7 @@ import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.LocalValues;
+import dev.slicerelay.office.apply.rows.OutdatedReferences;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.PlaceholderTable;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -57,6 +58,7 @@ public final class KeyMigration implements AutoCloseable {
     private final TreeMap<Integer, RowMatcher> matchers = new TreeMap<>();
 
     private final BitSet tablesMappedById = new BitSet();
+    private List<MovedReference> movedReferences = List.of();
     private boolean hasReloadedTable;
 
     /**
@@ -75,13 +77,7 @@ public final class KeyMigration implements AutoCloseable {
     Schema replaceKeys(LocalCatalog catalog, Schema stored, Schema schema) throws SQLException {
         SchemaDiff diff = SchemaDiff.between(stored, schema);
         SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
-        Map<TableName, Table> storedTables = new LinkedHashMap<>();
-        for (Table table : stored.tables()) {
-            LocalTable local = catalog.findTable(dialect.getTableName(table));
-            if (local != null) {
-                storedTables.put(local.name(), table);
-            }
-        }
+        Map<TableName, Table> storedTables = findStoredTables(catalog, stored);
         Map<Integer, TableMapping> mappings = new TreeMap<>();
         for (int index = 0; index < schema.tables().size(); index++) {
             if (diff.getPreviousIndex(index) != SchemaDiff.ABSENT && mayChangeKeys(stored, schema, diff, index)) {
@@ -106,6 +102,7 @@ public final class KeyMigration implements AutoCloseable {
             matchers.put(entry.getKey(), new RowMatcher(columns));
         }
         readDelivery(schema, evidence);
+        movedReferences = MovedReference.listReferences(stored, schema);
         dialect.getSchemaStatements().lockTables(storedTables.keySet());
         List<Table> tables = new ArrayList<>(stored.tables());
         for (Map.Entry<Integer, TableMapping> entry : mappings.entrySet()) {
@@ -131,6 +128,17 @@ public final class KeyMigration implements AutoCloseable {
             }
         }
         return new Schema(stored.catalogId(), tables, stored.foreignKeys());
+    }
+
+    private Map<TableName, Table> findStoredTables(LocalCatalog catalog, Schema stored) {
+        Map<TableName, Table> storedTables = new LinkedHashMap<>();
+        for (Table table : stored.tables()) {
+            LocalTable local = catalog.findTable(dialect.getTableName(table));
+            if (local != null) {
+                storedTables.put(local.name(), table);
+            }
+        }
+        return storedTables;
     }
 
     /** Keeps the identity of each row that had a placeholder already, because its previous key is none. */
@@ -246,9 +254,26 @@ public final class KeyMigration implements AutoCloseable {
         return tablesMappedById.get(tableIndex);
     }
 
+    /** Precedes the deletes from {@code parentTable}, so that a child which stays retains its own parent. */
+    private void updateReferences(BoundSchema schema, int parentTable, OutdatedReferences references)
+            throws SQLException {
+        RowMatcher matcher = requireNonNull(matchers.get(parentTable));
+        for (MovedReference reference : movedReferences) {
+            BoundTable child = schema.getTable(reference.childTable());
+            List<Integer> childKey = child.getTable().keyColumns();
+            if (reference.parentTable() == parentTable
+                    && reference.keepsEncoding()
+                    && reference.childColumns().stream().noneMatch(childKey::contains)) {
+                references.updateReferences(child, reference.childColumns(), matcher::mapKey);
+            }
+        }
+    }
+
     /** Visits the deletes of the stored rows that have no successor. They follow the delivery's changes. */
-    public void scanDeletes(BoundSchema schema, SqlConsumer<Message.Chunk> consumer) throws SQLException {
+    public void scanDeletes(BoundSchema schema, OutdatedReferences references, SqlConsumer<Message.Chunk> consumer)
+            throws SQLException {
         for (Map.Entry<Integer, RowMatcher> entry : matchers.descendingMap().entrySet()) {
+            updateReferences(schema, entry.getKey(), references);
             entry.getValue()
                     .scanRemovedRows(
                             false,

@@ -43,7 +43,7 @@ final class LocalReferences {
     }
 
     /** Precedes all changes of columns. */
-    void detachKeys(List<String> removedColumns, boolean replacesKey) throws SQLException {
+    void detachKeys(List<String> removedColumns, boolean replacesKey, TableReloads reloads) throws SQLException {
         if (removedColumns.isEmpty() && !replacesKey) {
             return;
         }
@@ -57,7 +57,10 @@ final class LocalReferences {
                 continue;
             }
             List<String> target;
-            if (!staysUnique(key.parentColumns()) && isCopiedByKey(key, !referencedColumns.isEmpty())) {
+            Optional<List<String>> movedColumns = reloads.findMovedColumns(key);
+            if (movedColumns.isPresent()) {
+                target = movedColumns.get();
+            } else if (!staysUnique(key.parentColumns()) && isCopiedByKey(key, !referencedColumns.isEmpty())) {
                 target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
             } else {
                 referencedColumns.stream()

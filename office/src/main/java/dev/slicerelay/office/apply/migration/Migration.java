@@ -80,7 +80,7 @@ public final class Migration {
         session = dialect.getSession();
         statements = dialect.getSchemaStatements();
         objects = new SchemaObjects(dialect, schema);
-        reloads = new TableReloads(dialect, mappings);
+        reloads = new TableReloads(dialect, schema, mappings);
         if (stored != null) {
             stored.tables().forEach(table -> storedTablesById.put(table.id(), table));
         }

@@ -1,12 +1,13 @@
 package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
-import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -25,8 +26,7 @@ import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -133,12 +133,10 @@ public final class PlaceholderUpdates {
                 BoundTable.listIndexes(keyPairs.getTable().columns()).subList(key.size(), 2 * key.size());
         SchemaStatements statements = dialect.getSchemaStatements();
         statements.lockTables(Set.of(table.getLocal().name()));
-        BitSet referencedRows =
-                findReferencedRows(table, table.createKeyBatch(updates, update -> copyBytes(update.key())));
+        Set<KeyUpdate> referencedRows = findReferencedRows(table, updates);
         List<KeyUpdate> updated = new ArrayList<>();
         statements.runWithoutTriggers(table.getLocal().name(), () -> {
-            for (int index = 0; index < updates.size(); index++) {
-                KeyUpdate update = updates.get(index);
+            for (KeyUpdate update : updates) {
                 RowBatch row = keyPairs.createBatch(
                         List.of(new RowMatcher.Assignment(copyBytes(update.key()), copyBytes(update.newKey()))),
                         keys -> KeyReplacement.concatenateKeys(keys, key, key));
@@ -149,7 +147,7 @@ public final class PlaceholderUpdates {
                             }
                         });
                 if (update.key().equals(update.newKey())
-                        || (!referencedRows.get(index)
+                        || (!referencedRows.contains(update)
                                 && dialect.getTransactions().runInSavepoint(write) == null)) {
                     updated.add(update);
                 }
@@ -165,27 +163,40 @@ public final class PlaceholderUpdates {
         return updated;
     }
 
-    /** Returns the indexes of those of {@code keys} whose rows have a child that references a column of the key. */
-    private BitSet findReferencedRows(BoundTable table, RowBatch keys) throws SQLException {
-        LocalTable local = table.getLocal();
-        BitSet indexes = new BitSet();
-        for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(local.name())) {
-            if (!Collections.disjoint(
-                    table.findColumns(key.parentColumns()), table.getTable().keyColumns())) {
-                String hasChild =
-                        "EXISTS (SELECT 1 FROM " + key.child().toSql() + " c WHERE " + key.formatJoin("c") + ")";
-                dialect.getRowStatements()
-                        .findMatches(
-                                new Lookup(
-                                        hasChild,
-                                        table.getSqlName() + " AS p",
-                                        table.getRowLookup().matches(),
-                                        false),
-                                keys,
-                                (index, result) -> indexes.set(index, indexes.get(index) || result.getBoolean(1)));
-            }
+    /** Returns those of {@code updates} that would change a value which a child references. */
+    private Set<KeyUpdate> findReferencedRows(BoundTable table, List<KeyUpdate> updates) throws SQLException {
+        Set<KeyUpdate> referencedRows = new HashSet<>();
+        for (LocalForeignKey key :
+                dialect.readCatalog().getForeignKeysTo(table.getLocal().name())) {
+            List<Integer> columns = table.findColumns(key.parentColumns());
+            List<KeyUpdate> rows = updates.stream()
+                    .filter(update -> changesColumn(table.getTable(), update, columns))
+                    .toList();
+            String hasChild = "EXISTS (SELECT 1 FROM " + key.child().toSql() + " c WHERE " + key.formatJoin("c") + ")";
+            dialect.getRowStatements()
+                    .findMatches(
+                            new Lookup(
+                                    hasChild,
+                                    table.getSqlName() + " AS p",
+                                    table.getRowLookup().matches(),
+                                    false),
+                            table.createKeyBatch(rows, update -> copyBytes(update.key())),
+                            (index, result) -> {
+                                if (result.getBoolean(1)) {
+                                    referencedRows.add(rows.get(index));
+                                }
+                            });
         }
-        return indexes;
+        return referencedRows;
+    }
+
+    private static boolean changesColumn(Table table, KeyUpdate update, List<Integer> columns) {
+        List<Column> keyColumns = table.getColumns(table.keyColumns());
+        Row key = new RowReader(keyColumns).wrap(copyBytes(update.key()));
+        Row newKey = new RowReader(keyColumns).wrap(copyBytes(update.newKey()));
+        return columns.stream()
+                .map(table.keyColumns()::indexOf)
+                .anyMatch(index -> index >= 0 && !key.hasEqualValue(newKey, index));
     }
 
     /** Returns a binding of {@code table} whose rows are a key, followed by new values for the same columns. */

@@ -248,6 +248,15 @@ final class RowMatcher implements AutoCloseable {
                         new PlaceholderTable.Entry(result.getBytes(1), identities.get(result.getInt(2)))));
     }
 
+    /** Returns the new key of the stored row with {@code previousKey}, or that key if there is no such row. */
+    byte[] mapKey(byte[] previousKey) throws SQLException {
+        session.executeSql("CREATE INDEX IF NOT EXISTS stored_previous_key ON stored (previous_key)");
+        List<byte[]> keys = session.queryList(
+                "SELECT new_key FROM stored WHERE previous_key = ?", result -> result.getBytes(1), (Object)
+                        previousKey);
+        return keys.isEmpty() ? previousKey : keys.getFirst();
+    }
+
     boolean hasChangedKeys() throws SQLException {
         return session.hasRows("SELECT 1 FROM stored WHERE new_key <> stored_key");
     }

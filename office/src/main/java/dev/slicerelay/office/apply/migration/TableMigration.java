@@ -59,7 +59,7 @@ final class TableMigration {
         List<String> removedColumns =
                 mapping.listRemovedColumns().stream().map(Column::name).toList();
         LocalReferences references = new LocalReferences(dialect, mapping);
-        references.detachKeys(removedColumns, replacesKey);
+        references.detachKeys(removedColumns, replacesKey, reloads);
         if (replacesKey) {
             statements.dropPrimaryKey(name);
             for (String column : local.getPrimaryKey()) {

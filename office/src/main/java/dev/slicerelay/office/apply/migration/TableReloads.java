@@ -5,6 +5,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -12,10 +13,13 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.LocalValues;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Empties the tables whose rows {@link KeyMigration} has not given their new keys, so that the delivery can fill them again. Local
@@ -24,7 +28,9 @@ import java.util.List;
 final class TableReloads {
 
     private final Dialect dialect;
+    private final Schema schema;
     private final List<TableMapping> mappings;
+    private final List<LocalForeignKey> movedKeys = new ArrayList<>();
     private final List<SuspendedKey> suspendedKeys = new ArrayList<>();
 
     /** {@code key} has the names that its tables and columns have after the migration. */
@@ -33,13 +39,17 @@ final class TableReloads {
     /** One end of a foreign key. */
     private record KeyEnd(TableName table, List<String> columns) {}
 
-    TableReloads(Dialect dialect, List<TableMapping> mappings) {
+    TableReloads(Dialect dialect, Schema schema, List<TableMapping> mappings) {
+        this.schema = schema;
         this.dialect = dialect;
         this.mappings = mappings;
     }
 
     /** Precedes all renames, and all changes of the columns of {@code stored}. */
     void emptyTables(Schema stored) throws SQLException {
+        for (MovedReference reference : MovedReference.listReferences(stored, schema)) {
+            suspendMovedKeys(reference);
+        }
         for (TableMapping mapping : mappings) {
             if (mapping.reloaded() && mapping.previous() != null) {
                 LocalTable table = mapping.local();
@@ -62,6 +72,16 @@ final class TableReloads {
                 .anyMatch(key -> key.parent().equals(name) && table.findIndex(key.parentColumns(), column) >= 0);
     }
 
+    /** Returns the columns to which {@code key} follows a foreign key of the source. SQLite's catalog still has a suspended key. */
+    Optional<List<String>> findMovedColumns(LocalForeignKey key) throws SQLException {
+        for (LocalForeignKey moved : movedKeys) {
+            if (moved.name().equals(key.name()) && dialect.readCatalog().isSameTable(moved.child(), key.child())) {
+                return Optional.of(moved.parentColumns());
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Follows the delivery's writes. */
     void restoreForeignKeys() throws SQLException {
         for (SuspendedKey suspended : suspendedKeys) {
@@ -73,11 +93,71 @@ final class TableReloads {
     }
 
     private void suspendForeignKey(LocalForeignKey key) throws SQLException {
-        if (!OrphanedTables.hasChild(dialect, key, "EXISTS")) {
+        if (findMovedColumns(key).isPresent() || !OrphanedTables.hasChild(dialect, key, "EXISTS")) {
             return;
         }
-        KeyEnd child = mapKeyEnd(key, new KeyEnd(key.child(), key.childColumns()));
-        KeyEnd parent = mapKeyEnd(key, new KeyEnd(key.parent(), key.parentColumns()));
+        suspendForeignKey(
+                key,
+                mapKeyEnd(key, new KeyEnd(key.child(), key.childColumns())),
+                mapKeyEnd(key, new KeyEnd(key.parent(), key.parentColumns())));
+    }
+
+    /** Suspends the local keys that repeat {@code reference}. They must follow it, because the delivery renumbers their columns. */
+    private void suspendMovedKeys(MovedReference reference) throws SQLException {
+        TableMapping child = findMapping(reference.childTable());
+        TableMapping parent = findMapping(reference.parentTable());
+        if (child == null || parent == null || !parent.keyChanged()) {
+            return;
+        }
+        List<String> previousNames = new ArrayList<>();
+        for (int index : reference.childColumns()) {
+            ColumnMapping column = child.columns().get(index);
+            // A column that keeps its type may not be comparable with the new key.
+            if (column.previous() == null
+                    || !(reference.keepsEncoding()
+                            || (column.retyped()
+                                    && dialect.getSchemaStatements()
+                                            .listViews(
+                                                    child.local().name(),
+                                                    column.previous().name())
+                                            .isEmpty()))) {
+                return;
+            }
+            previousNames.add(column.previous().name());
+        }
+        LocalCatalog catalog = dialect.readCatalog();
+        List<String> childNames = SqlText.getColumnNames(child.table(), reference.childColumns());
+        List<String> parentNames =
+                SqlText.getColumnNames(parent.table(), parent.table().keyColumns());
+        for (LocalForeignKey key : catalog.getForeignKeysTo(parent.local().name())) {
+            if (catalog.isSameTable(key.child(), child.local().name())
+                    && child.local().isSameSet(key.childColumns(), previousNames)
+                    && parent.local()
+                            .isSameSet(key.parentColumns(), parent.local().getPrimaryKey())) {
+                List<Integer> order = key.childColumns().stream()
+                        .map(name -> child.local().findIndex(previousNames, name))
+                        .toList();
+                suspendForeignKey(
+                        key,
+                        new KeyEnd(
+                                dialect.getTableName(child.table()),
+                                order.stream().map(childNames::get).toList()),
+                        new KeyEnd(
+                                dialect.getTableName(parent.table()),
+                                order.stream().map(parentNames::get).toList()));
+                movedKeys.add(suspendedKeys.getLast().key());
+            }
+        }
+    }
+
+    private @Nullable TableMapping findMapping(int tableIndex) {
+        return mappings.stream()
+                .filter(mapping -> mapping.table().equals(schema.getTable(tableIndex)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void suspendForeignKey(LocalForeignKey key, KeyEnd child, KeyEnd parent) throws SQLException {
         suspendedKeys.add(new SuspendedKey(
                 new LocalForeignKey(
                         key.name(),

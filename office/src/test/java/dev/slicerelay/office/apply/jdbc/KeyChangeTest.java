@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local values and children stay with their rows through a change of the key, or else stay saved. */
 class KeyChangeTest extends OfficeTestBase {
+    private static final String PART = "part: id integer; item_id integer > item.id";
     private static final String UUID_PREFIX = "00000000-0000-0000-0000-00000000000";
 
     @Test
@@ -399,6 +400,80 @@ class KeyChangeTest extends OfficeTestBase {
         office.deliverChanges("+item|1");
         assertThat(listSavedValues()).isEmpty();
         assertNewRowIsRetainedByNote("50");
+    }
+
+    @Test
+    void returningRowCompletesAKeyOfWhichAChildReferencesAPart() throws SQLException {
+        loadItems("id integer", "1", "2");
+        addNote("id", "integer", "1");
+        migrateItems("id integer key; tenant integer key", "2|7");
+
+        office.deliverChanges("+item|1|7");
+
+        assertShelves("id, tenant", "1|7|s1", "2|7|s2");
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void childrenKeepTheirParentsThroughARenumbering(boolean hasOwnTables) throws SQLException {
+        loadParts(hasOwnTables);
+        office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1), (2)");
+        office.addRefusal("part", "UPDATE", "old.id = 3");
+        office.deliverChanges("-part|1", "-item|1");
+
+        office.setSchema(TestSchemas.parseSchema("item: id#3 integer; code#2 text unique", PART));
+        office.reconcileRows("item|3|b", "item|4|c", "item|1|d", "part|3|4", "part|4|1");
+
+        assertThat(listPartCodes()).containsExactly("1|a", "2|b", "3|c", "4|d");
+        office.executeSql("DELETE FROM note");
+        office.dropRefusal("part", "UPDATE");
+        office.retryExceptions();
+        assertThat(listPartCodes()).containsExactly("3|c", "4|d");
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void foreignKeyOfOwnTablesFollowsTheSourcesToAKeyOfAnotherType() throws SQLException {
+        loadParts(true);
+
+        office.setSchema(TestSchemas.parseSchema(
+                "item: id#3 uuid; code#2 text unique", "part: id integer; item_id#3 uuid > item.id"));
+        office.reconcileRows("item|" + UUID_PREFIX + "9|a", "part|1|" + UUID_PREFIX + 9);
+
+        assertThat(listPartCodes()).containsExactly("1|a");
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void textKeyKeepsItsTypeWhileAViewNeedsIt() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id text", "part: id integer; item_id text > item.id"));
+        office.reconcileRows("item|A", "part|1|A");
+        office.executeSql(
+                "CREATE VIEW initials AS SELECT lower(id) FROM item", "CREATE INDEX item_initial ON item (lower(id))");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer", PART));
+        office.reconcileRows("item|1", "item|2", "part|1|1");
+        office.deliverChanges("+item|3", "+part|3|3", "-part|1", "-item|1");
+
+        assertThat(office.queryRows("SELECT * FROM initials")).containsExactlyInAnyOrder("2", "3");
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.reconcileRows("item|2", "item|3", "part|3|3")).isZero();
+    }
+
+    private void loadParts(boolean hasOwnTables) throws SQLException {
+        if (hasOwnTables) {
+            office.executeSql(
+                    "CREATE TABLE item (id integer PRIMARY KEY, code text)",
+                    "CREATE TABLE part (id integer PRIMARY KEY, item_id integer REFERENCES item ON DELETE CASCADE)");
+        }
+        office.setSchema(TestSchemas.parseSchema("item: id integer; code text unique", PART));
+        office.reconcileRows(
+                "item|1|a", "item|2|b", "item|3|c", "item|4|d", "part|1|1", "part|2|2", "part|3|3", "part|4|4");
+    }
+
+    private List<String> listPartCodes() throws SQLException {
+        return office.queryRows("SELECT part.id, code FROM part LEFT JOIN item ON item.id = item_id ORDER BY 1");
     }
 
     /** Requires that the foreign key of {@link #addNote} references the key, which is 50 in {@code row}. */

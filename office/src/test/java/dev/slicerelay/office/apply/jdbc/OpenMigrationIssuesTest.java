@@ -67,15 +67,17 @@ class OpenMigrationIssuesTest {
 
     @Test
     void localViewDoesNotStopAKeyWhoseValuesHaveNoEquivalent() throws SQLException {
-        office.executeSql("CREATE VIEW initials AS SELECT lower(id) FROM item");
-        office.setSchema(TestSchemas.parseSchema("item: id integer", "part: id integer; item_id integer > item.id"));
+        office.setSchema(TestSchemas.parseSchema("shift#3: id integer"));
+        office.reconcileRows("shift|1");
+        office.executeSql("CREATE VIEW parities AS SELECT id % 2 AS parity FROM shift");
+        office.setSchema(TestSchemas.parseSchema("shift#3: id date"));
 
-        Throwable error = catchThrowable(() -> office.reconcileRows("item|1"));
+        Throwable error = catchThrowable(() -> office.reconcileRows("shift|2024-02-29"));
         if (error != null) {
             // The message does not name the view, so only its removal shows that it is the cause.
             assertThat(error).hasMessageContaining("column \"id\"");
-            office.executeSql("DROP VIEW initials");
-            office.reconcileRows("item|1");
+            office.executeSql("DROP VIEW parities");
+            office.reconcileRows("shift|2024-02-29");
         }
 
         KnownIssue.expectFailure(

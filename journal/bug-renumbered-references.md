@@ -1,0 +1,18 @@
+# Replicated references did not follow a renumbered key
+
+**Found by** an independent tester of references and keys (a model), whose cases a fixer ran.
+
+| Trigger | Result | Cause |
+|---|---|---|
+| A replicated child is retained while its parent's table is renumbered | It referenced another parent, silently, and its own was deleted. | Only the delivery updated references, and it has none for that row. |
+| The office's own tables declare the source's foreign key | Every child was parked. | That key stayed with the retired column, like one from a local table. |
+
+**Fix.** `MovedReference` finds the source's foreign keys that move from the old key to the new one. `OutdatedReferences` maps the stored references
+of blocked rows through the pairs of `RowMatcher`, before the parents that leave are deleted. A local key on the same columns is suspended, and
+restored on the new key after the delivery's writes.
+
+Mapping every child before the delivery was rejected: it writes each row twice, and a unique reference collides midway.
+
+**What stays.** A reference that is part of the child's own key is not mapped, because that would be an update of a key.
+
+**Tests.** `KeyChangeTest.childrenKeepTheirParentsThroughARenumbering` and `foreignKeyOfOwnTablesFollowsTheSourcesToAKeyOfAnotherType`.

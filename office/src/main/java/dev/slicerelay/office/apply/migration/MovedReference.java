@@ -1,0 +1,65 @@
+package dev.slicerelay.office.apply.migration;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.model.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A foreign key of the source whose columns referenced a table's previous key, and reference its new one. Indexes are those of the new
+ * schema.
+ *
+ * @param childColumns in the order of the key
+ * @param keepsEncoding whether both ends encode their values alike, before and after the change
+ */
+record MovedReference(int childTable, List<Integer> childColumns, int parentTable, boolean keepsEncoding) {
+    static List<MovedReference> listReferences(Schema stored, Schema schema) {
+        SchemaDiff diff = SchemaDiff.between(stored, schema);
+        List<MovedReference> references = new ArrayList<>();
+        for (ForeignKey key : schema.foreignKeys()) {
+            List<Integer> columns = sortChildColumns(schema, key);
+            for (ForeignKey previous : stored.foreignKeys()) {
+                if (!columns.isEmpty()
+                        && diff.getNextIndex(previous.childTable()) == key.childTable()
+                        && diff.getNextIndex(previous.parentTable()) == key.parentTable()
+                        && !diff.getTable(key.parentTable()).keepsKey()
+                        && columns.stream()
+                                .map(diff.getTable(key.childTable())::getPreviousColumn)
+                                .toList()
+                                .equals(sortChildColumns(stored, previous))) {
+                    boolean keepsEncoding = Stream.concat(listEncodings(stored, previous), listEncodings(schema, key))
+                                    .distinct()
+                                    .count()
+                            == 1;
+                    references.add(new MovedReference(key.childTable(), columns, key.parentTable(), keepsEncoding));
+                }
+            }
+        }
+        return references.stream().distinct().toList();
+    }
+
+    /** Returns no column unless {@code key} references the parent's key. */
+    private static List<Integer> sortChildColumns(Schema schema, ForeignKey key) {
+        List<Integer> parentKey = schema.getTable(key.parentTable()).keyColumns();
+        return Set.copyOf(parentKey).equals(Set.copyOf(key.parentColumns()))
+                ? parentKey.stream()
+                        .map(key.parentColumns()::indexOf)
+                        .map(key.childColumns()::get)
+                        .toList()
+                : List.of();
+    }
+
+    private static Stream<List<String>> listEncodings(Schema schema, ForeignKey key) {
+        Table parent = schema.getTable(key.parentTable());
+        List<Column> childColumns = schema.getTable(key.childTable()).getColumns(sortChildColumns(schema, key));
+        return Stream.of(childColumns, parent.getColumns(parent.keyColumns()))
+                .map(columns -> columns.stream()
+                        .map(column -> column.kind() + ":" + column.scale())
+                        .toList());
+    }
+}
