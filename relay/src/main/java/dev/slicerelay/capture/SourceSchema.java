@@ -19,7 +19,7 @@ import java.util.Locale;
  * waits for a writer.
  */
 final class SourceSchema {
-    static final int VERSION = 5;
+    static final int VERSION = 6;
     static final int NOT_INSTALLED = 0;
 
     private static final int OLDEST_MIGRATABLE_VERSION = 3;

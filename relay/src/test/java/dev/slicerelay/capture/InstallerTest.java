@@ -86,6 +86,30 @@ class InstallerTest {
     }
 
     @Test
+    void migrationFromVersion5KeepsPausesAndUnreadRecords() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        try (TestFeed feed = TestFeed.start(database);
+                Connection connection = database.connect()) {
+            feed.stopFeed();
+            database.execute("""
+                    UPDATE unit SET name = 'unread' WHERE id = 1;
+                    ALTER TABLE slicerelay.office_pause DROP resume_table_ids;
+                    DROP FUNCTION slicerelay.list_limited_tables;
+                    INSERT INTO slicerelay.office_pause (office_id, paused) VALUES ('2', true);
+                    UPDATE slicerelay.installation SET format_version = 5""");
+
+            TestFeed.installRules(database, TestFeed.formatRules("unit"));
+
+            assertThat(database.queryLong("SELECT count(*) FROM pg_proc WHERE proname = 'list_limited_tables'"))
+                    .isOne();
+            assertThat(PauseStore.readPolicy(connection).getPause("2").paused()).isTrue();
+            feed.resumeFeed();
+            feed.assertCopies();
+            assertThat(feed.getRows("unit")).containsExactly("1|s|unread", "2|s|b");
+        }
+    }
+
+    @Test
     void refusesSchemaOfLaterRelease() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("unit"));
         database.execute("UPDATE slicerelay.installation SET format_version = 99");
