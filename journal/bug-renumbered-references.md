@@ -13,6 +13,13 @@ restored on the new key after the delivery's writes.
 
 Mapping every child before the delivery was rejected: it writes each row twice, and a unique reference collides midway.
 
+That passed its tests and still failed on the real system, because the tests gave the office both changes in one schema. A relay made the new
+foreign key pending, although it could not keep the old one, so the schema with the new key had neither. Two more changes were needed:
+
+- A foreign key that moves to other columns of its parent is never pending (`Compilation.movesReferenceOf`).
+- An office treats a foreign key that was dropped with the old key's columns as moved, because a later transaction may add it again.
+
 **What stays.** A reference that is part of the child's own key is not mapped, because that would be an update of a key.
 
-**Tests.** `KeyChangeTest.childrenKeepTheirParentsThroughARenumbering` and `foreignKeyOfOwnTablesFollowsTheSourcesToAKeyOfAnotherType`.
+**Tests.** `KeyChangeTest.childrenKeepTheirParentsThroughARenumbering` and `foreignKeyOfOwnTablesFollowsTheSourcesToAKeyOfAnotherType`, `childrenKeepTheirParentsIfTheForeignKeyReturnsInALaterDelivery`,
+and `KeyRenumberingTest` with real processes.

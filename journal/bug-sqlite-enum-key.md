@@ -9,6 +9,6 @@ A new label that reused a renamed one's text got its saved values.
 renamed texts. That is what `ALTER TYPE … RENAME VALUE` does at a PostgreSQL office. Pairing rows as in a change of key was rejected, because it would
 have moved the local foreign keys to a retired column.
 
-**Cost.** The rename fires no trigger and ignores `CHECK` constraints. Tables that have triggers, but no local column or child, therefore still leave it to the delivery.
+**Cost.** The rename ignores `CHECK` constraints, and at first [fired no trigger](bug-enum-key-triggers.md). Tables that have triggers, but no local column or child, still leave it to the delivery.
 
 **Tests.** `EnumLabelTest.localValuesStayWithTheirRowsWhenKeyLabelsAreSwapped`, now in SQLite too, and `referencesAndSavedValuesFollowShiftedKeyLabels`.

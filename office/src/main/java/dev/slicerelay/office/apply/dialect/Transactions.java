@@ -116,6 +116,11 @@ public abstract class Transactions {
         return null;
     }
 
+    /** Runs {@code action} so that a local trigger's refusal ends only its statement. */
+    public void runWithoutTriggerRollbacks(SqlAction action) throws SQLException {
+        action.run();
+    }
+
     /** Undoes the writes of the current {@link #runInSavepoint} action so far. */
     public void rollbackToSavepoint() throws SQLException {
         session.executeUpdate("ROLLBACK TO _slicerelay");

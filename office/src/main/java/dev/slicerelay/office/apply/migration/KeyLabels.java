@@ -1,20 +1,25 @@
 package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.LabelRenames;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.UserTypes;
 import dev.slicerelay.office.apply.rows.LocalValues;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +28,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Renames the labels of enum keys in SQLite, which stores them as text, together with the references to them and the keys of saved
@@ -31,11 +38,13 @@ import java.util.Set;
  * <p>A comparison must report the renamed values, so the constructor, which selects the columns, writes nothing.
  */
 public final class KeyLabels {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyLabels.class);
     private static final String TEMPORARY_PREFIX = SqlText.OWN_PREFIX + "renamed_";
 
     private final Dialect dialect;
     private final SqlSession session;
     private final LocalCatalog catalog;
+    private final Schema stored;
     private final Map<TableName, Table> storedTables = new HashMap<>();
 
     /** The replicated columns that have renames, in tables that keep their keys. */
@@ -49,10 +58,10 @@ public final class KeyLabels {
     public KeyLabels(Dialect dialect, LocalCatalog catalog, Schema stored, Schema next) throws SQLException {
         this.dialect = dialect;
         this.catalog = catalog;
+        this.stored = stored;
         session = dialect.getSession();
         if (dialect.getUserTypes().equals(UserTypes.NONE) && !stored.equals(next)) {
-            for (Map.Entry<ColumnName, LabelRenames> key :
-                    findRenamedKeys(stored, next).entrySet()) {
+            for (Map.Entry<ColumnName, LabelRenames> key : findRenamedKeys(next).entrySet()) {
                 Set<ColumnName> columns = new LinkedHashSet<>();
                 addWithReferences(key.getKey(), key.getValue(), columns);
                 if (shouldRename(columns, key.getValue())) {
@@ -62,7 +71,7 @@ public final class KeyLabels {
         }
     }
 
-    private Map<ColumnName, LabelRenames> findRenamedKeys(Schema stored, Schema next) {
+    private Map<ColumnName, LabelRenames> findRenamedKeys(Schema next) {
         Map<ColumnName, LabelRenames> keys = new LinkedHashMap<>();
         SchemaDiff diff = SchemaDiff.between(stored, next);
         for (int storedIndex = 0; storedIndex < stored.tables().size(); storedIndex++) {
@@ -137,8 +146,7 @@ public final class KeyLabels {
         return columns.stream()
                         .anyMatch(column -> isLocal(column)
                                 || !listLocalColumns(column.table()).isEmpty())
-                || columns.stream()
-                        .noneMatch(column -> catalog.getTable(column.table()).hasTriggers());
+                || columns.stream().noneMatch(this::hasTriggers);
     }
 
     /** Returns the expression of the values that {@code column} has after {@link #renameLabels}, if that changes any. */
@@ -147,26 +155,135 @@ public final class KeyLabels {
                 .map(renames -> formatNewText(SqlText.quoteName(column), renames));
     }
 
-    /** Precedes all renames of tables and columns. Writes temporary texts first, since labels may have swapped theirs. */
+    /** Precedes all renames of tables and columns. Fires the update triggers, unless they refuse or alter the result. */
     void renameLabels() throws SQLException {
+        if (selectedColumns.keySet().stream().noneMatch(this::hasTriggers)
+                || !tryRename(() -> dialect.getTransactions().runWithoutTriggerRollbacks(this::renameWithTriggers))) {
+            for (Map.Entry<ColumnName, LabelRenames> entry : selectedColumns.entrySet()) {
+                updateWithoutTriggers(entry.getKey(), entry.getValue());
+            }
+        }
         for (Map.Entry<ColumnName, LabelRenames> entry : selectedColumns.entrySet()) {
-            TableName table = entry.getKey().table();
-            String column = SqlText.quoteName(entry.getKey().column());
-            String update = dialect.getLocalValueSyntax().formatUpdatePrefix(catalog.getTable(table)) + " SET ";
-            dialect.getSchemaStatements()
-                    .runWithoutTriggers(
-                            table,
-                            () -> dialect.getRowStatements().runWithoutChecks(() -> {
-                                session.executeSql(update + column + " = '" + TEMPORARY_PREFIX + "' || "
-                                        + formatNewText(column, entry.getValue()) + " WHERE "
-                                        + formatIsRenamed(column, entry.getValue()));
-                                session.executeSql(update + formatPrefixRemoval(column));
-                            }));
-            Table replicated = storedTables.get(table);
+            Table replicated = storedTables.get(entry.getKey().table());
             if (replicated != null) {
                 renameSavedKeys(replicated, entry.getKey(), entry.getValue());
             }
         }
+    }
+
+    private boolean hasTriggers(ColumnName column) {
+        return catalog.getTable(column.table()).hasTriggers();
+    }
+
+    private boolean tryRename(SqlAction rename) throws SQLException {
+        SQLException error = dialect.getTransactions().runInSavepoint(rename);
+        if (error != null) {
+            LOG.warn("Renaming the labels of an enum key without firing triggers: {}", dialect.describeError(error));
+        }
+        return error == null;
+    }
+
+    private void renameWithTriggers() throws SQLException {
+        Map<TableName, Long> expectedHashes = hashTables(true);
+        for (Map.Entry<ColumnName, LabelRenames> entry : selectedColumns.entrySet()) {
+            ColumnName column = entry.getKey();
+            dialect.getRowStatements().runGuarded(bindOtherTables(column.table()), () -> {
+                if (!hasTriggers(column) || !tryRename(() -> updateWithTriggers(column, entry.getValue()))) {
+                    updateWithoutTriggers(column, entry.getValue());
+                }
+            });
+        }
+        if (!hashTables(false).equals(expectedHashes)) {
+            throw new RejectedWriteException("a local trigger alters one of the tables " + expectedHashes.keySet());
+        }
+    }
+
+    /** Hashes the replicated and the selected columns of each table that has a selected one. The order of rows has no effect. */
+    private Map<TableName, Long> hashTables(boolean appliesRenames) throws SQLException {
+        Map<TableName, Long> hashes = new LinkedHashMap<>();
+        for (TableName name : selectedColumns.keySet().stream()
+                .map(ColumnName::table)
+                .distinct()
+                .toList()) {
+            LocalTable table = catalog.getTable(name);
+            List<String> outputs = table.columns().stream()
+                    .filter(column -> !column.generated())
+                    .map(column -> getName(table, column.name()))
+                    .filter(column -> selectedColumns.containsKey(column) || !isLocal(column))
+                    .map(column -> findExpression(table, column.column())
+                            .filter(_ -> appliesRenames)
+                            .orElse(SqlText.quoteName(column.column())))
+                    .toList();
+            session.scanRows(
+                    "SELECT " + SqlText.joinEach(outputs, ", ", output -> "quote(" + output + ")") + " FROM "
+                            + name.toSql(),
+                    result -> {
+                        long hash = 0;
+                        for (int index = 1; index <= outputs.size(); index++) {
+                            byte[] text = result.getBytes(index);
+                            hash = Hashing.addBytes(hash, text, 0, text.length);
+                        }
+                        hashes.merge(name, hash, Long::sum);
+                    });
+        }
+        return hashes;
+    }
+
+    /** Binds the replicated tables except {@code writtenTable}, and except those that lack a column. */
+    private List<BoundTable> bindOtherTables(TableName writtenTable) {
+        List<BoundTable> tables = new ArrayList<>();
+        storedTables.forEach((name, table) -> {
+            LocalTable local = catalog.getTable(name);
+            if (!name.equals(writtenTable)
+                    && table.columns().stream()
+                            .allMatch(column -> local.findColumn(column.name()).isPresent())) {
+                tables.add(new BoundTable(
+                        stored,
+                        stored.tables().indexOf(table),
+                        local,
+                        dialect.getRowStatements().getCodec()));
+            }
+        });
+        return tables;
+    }
+
+    /** Renames a label once no row has its new text. Labels that form a cycle take one statement, which a unique index may refuse. */
+    private void updateWithTriggers(ColumnName name, LabelRenames renames) throws SQLException {
+        String column = SqlText.quoteName(name.column());
+        Map<String, String> remaining = new LinkedHashMap<>(renames.newTexts());
+        while (!remaining.isEmpty()) {
+            List<String> unblocked = remaining.keySet().stream()
+                    .filter(text -> !remaining.containsKey(remaining.get(text)))
+                    .toList();
+            List<String> texts = unblocked.isEmpty() ? List.copyOf(remaining.keySet()) : unblocked;
+            updateTable(
+                    name.table(),
+                    column + " = " + formatNewText(column, renames) + " WHERE " + column + " IN ("
+                            + formatLiterals(texts) + ")");
+            texts.forEach(remaining::remove);
+        }
+    }
+
+    /** Writes temporary texts first, since labels may have swapped theirs. */
+    private void updateWithoutTriggers(ColumnName name, LabelRenames renames) throws SQLException {
+        String column = SqlText.quoteName(name.column());
+        dialect.getSchemaStatements().runWithoutTriggers(name.table(), () -> {
+            updateTable(
+                    name.table(),
+                    column + " = '" + TEMPORARY_PREFIX + "' || " + formatNewText(column, renames) + " WHERE "
+                            + formatIsRenamed(column, renames));
+            updateTable(name.table(), formatPrefixRemoval(column));
+        });
+    }
+
+    private void updateTable(TableName table, String clauses) throws SQLException {
+        // A trigger may write to a table whose constraint would end the transaction.
+        String prefix =
+                session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%CONFLICT%ROLLBACK%'")
+                        ? "UPDATE OR ABORT " + table.toSql()
+                        : dialect.getLocalValueSyntax().formatUpdatePrefix(catalog.getTable(table));
+        String sql = prefix + " SET " + clauses;
+        dialect.getRowStatements().runWithoutChecks(() -> session.executeSql(sql));
     }
 
     private void renameSavedKeys(Table table, ColumnName column, LabelRenames renames) throws SQLException {

@@ -131,6 +131,14 @@ final class SqliteTransactions extends Transactions {
     }
 
     @Override
+    public void runWithoutTriggerRollbacks(SqlAction action) throws SQLException {
+        RollbackTriggers triggers = new RollbackTriggers(session);
+        triggers.replaceTriggers();
+        action.run();
+        triggers.restoreTriggers();
+    }
+
+    @Override
     public void commitTransaction() throws SQLException {
         if (maxOrphanCount.isPresent() && orphans.countAllOrphans() > maxOrphanCount.getAsLong()) {
             throw new RejectedWriteException("FOREIGN KEY constraint failed");

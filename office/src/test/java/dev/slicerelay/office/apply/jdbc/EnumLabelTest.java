@@ -8,15 +8,19 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UserType;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Added enum columns and renamed labels. A label's id is its index in the arguments of {@link #createSchema}. */
 class EnumLabelTest extends OfficeTestBase {
+    private static final String RATES = "rate: tier text; id integer\nitem: id integer; tier text > rate.tier";
     private static final String ITEM = "item: id integer; tier text; history text[]";
 
     @Test
@@ -118,6 +122,80 @@ class EnumLabelTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT * FROM item")).containsExactlyInAnyOrder("1|b", "2|c");
         assertThat(office.queryRows("SELECT tier FROM note")).containsExactly("b");
         assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
+    }
+
+    @Test
+    void renamedKeyLabelsFireTheUpdateTriggersOfEachTable() throws SQLException {
+        loadRates();
+        List<String> tables = List.of("rate", "item", "note");
+        for (String table : tables) {
+            addCopyTrigger(table);
+        }
+
+        renameRates("b", "c");
+
+        for (String table : tables) {
+            assertThat(office.queryRows("SELECT * FROM " + table + "_copy")).containsExactly("1|b", "2|c");
+        }
+    }
+
+    @Test
+    void swappedKeyLabelsFireTheUpdateTriggersOfChildren() throws SQLException {
+        loadRates();
+        addCopyTrigger("rate");
+        addCopyTrigger("item");
+
+        renameRates("b", "a");
+        List<String> copiedRates = office.queryRows("SELECT * FROM rate_copy");
+
+        assertThat(office.queryRows("SELECT * FROM item_copy")).containsExactly("1|b", "2|a");
+        KnownIssue.expectFailure(
+                "Swapped labels of an enum key fire no trigger of its table",
+                () -> assertThat(copiedRates).containsExactly("1|b", "2|a"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT RAISE(ROLLBACK, 'refused')",
+                "SELECT RAISE(IGNORE)",
+                "UPDATE note SET tier = new.tier WHERE tier = old.tier",
+                "UPDATE rate SET id = 0",
+                "DELETE FROM item"
+            })
+    void triggerNeitherStopsNorAltersARenameOfKeyLabels(String body) throws SQLException {
+        loadRates();
+        office.executeSql("CREATE TRIGGER interfere BEFORE UPDATE ON rate BEGIN " + body + "; END");
+
+        renameRates("b", "c");
+
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    private void loadRates() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL renames a label without writing a row");
+        office.setSchema(createSchema(RATES, "a", "b"));
+        office.reconcileRows("rate|a|1", "rate|b|2", "item|1|a", "item|2|b");
+        office.executeSql(
+                "ALTER TABLE rate ADD memo text",
+                "UPDATE rate SET memo = 'was ' || tier",
+                "CREATE TABLE note (id integer, tier text REFERENCES rate)",
+                "INSERT INTO note SELECT * FROM item");
+    }
+
+    private void addCopyTrigger(String table) throws SQLException {
+        office.executeSql(
+                "CREATE TABLE " + table + "_copy AS SELECT id, tier FROM " + table + " ORDER BY id",
+                "CREATE TRIGGER copy_" + table + " AFTER UPDATE ON " + table + " BEGIN UPDATE " + table
+                        + "_copy SET tier = new.tier WHERE (id, tier) = (old.id, old.tier); END");
+    }
+
+    /** Requires that local values and all references follow the two labels. */
+    private void renameRates(String first, String second) throws SQLException {
+        office.setSchema(createSchema(RATES, first, second));
+        office.reconcileRows("rate|" + first + "|1", "rate|" + second + "|2", "item|1|" + first, "item|2|" + second);
+        assertThat(office.queryRows("SELECT tier, memo FROM rate NATURAL JOIN item NATURAL JOIN note ORDER BY id"))
+                .containsExactly(first + "|was a", second + "|was b");
     }
 
     @Test
