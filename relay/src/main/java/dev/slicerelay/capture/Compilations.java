@@ -39,7 +39,9 @@ record Compilations(
                         Sql.getResource(Compilations.class, "read-active-rules.sql"),
                         row -> new Installation.StoredRules(row.getString(1), row.getString(2)),
                         target.definition().id())
-                .filter(active -> !active.equals(rules) || !target.hasReferencesOf(active.bindings()));
+                .filter(active -> !active.equals(rules) || !target.hasReferencesOf(active.bindings()))
+                // The retained compilation would lack the foreign key, and offices would lose its parents.
+                .filter(active -> !target.movesReferenceOf(active.bindings()));
         Optional<Compilation> retained =
                 activeRules.isEmpty() ? Optional.empty() : compileRetained(snapshot, activeRules.get());
         if (retained.isPresent() && canDefer(retained.get(), target)) {

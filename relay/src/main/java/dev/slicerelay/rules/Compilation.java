@@ -35,6 +35,17 @@ public record Compilation(
                 .anyMatch(other -> keys.stream().noneMatch(other::hasSameEnds));
     }
 
+    /** Returns whether a foreign key of {@code otherBindings} references other columns of the same parent in this compilation. */
+    public boolean movesReferenceOf(String otherBindings) {
+        List<SourceTable.Reference> keys = Bindings.parseJson(bindings).references();
+        return Bindings.parseJson(otherBindings).references().stream()
+                .filter(other -> !other.declared() && keys.stream().noneMatch(other::hasSameEnds))
+                .anyMatch(other -> keys.stream()
+                        .anyMatch(key -> key.childId() == other.childId()
+                                && key.parentId() == other.parentId()
+                                && Set.copyOf(key.childColumnIds()).equals(Set.copyOf(other.childColumnIds()))));
+    }
+
     /** Returns whether several tables are captured, and none has a relation of {@code otherBindings}. */
     public boolean replacesAllTablesOf(String otherBindings) {
         List<TableIdentity> others = Bindings.parseJson(otherBindings).identities();

@@ -5,14 +5,16 @@ import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A foreign key of the source whose columns referenced a table's previous key, and reference its new one. Indexes are those of the new
- * schema.
+ * A foreign key of the source whose columns referenced a table's previous key, and reference its new one. That includes one which
+ * was dropped with the previous key's columns, because it may return in a later delivery. Indexes are those of the new schema.
  *
  * @param childColumns in the order of the key
  * @param keepsEncoding whether both ends encode their values alike, before and after the change
@@ -21,7 +23,10 @@ record MovedReference(int childTable, List<Integer> childColumns, int parentTabl
     static List<MovedReference> listReferences(Schema stored, Schema schema) {
         SchemaDiff diff = SchemaDiff.between(stored, schema);
         List<MovedReference> references = new ArrayList<>();
-        for (ForeignKey key : schema.foreignKeys()) {
+        List<ForeignKey> keys = new ArrayList<>(schema.foreignKeys());
+        stored.foreignKeys()
+                .forEach(key -> findImpliedKey(stored, schema, diff, key).ifPresent(keys::add));
+        for (ForeignKey key : keys) {
             List<Integer> columns = sortChildColumns(schema, key);
             for (ForeignKey previous : stored.foreignKeys()) {
                 if (!columns.isEmpty()
@@ -41,6 +46,43 @@ record MovedReference(int childTable, List<Integer> childColumns, int parentTabl
             }
         }
         return references.stream().distinct().toList();
+    }
+
+    /** Returns the successor of {@code previous} if the columns that it referenced are gone, and its own have no other foreign key. */
+    private static Optional<ForeignKey> findImpliedKey(
+            Schema stored, Schema schema, SchemaDiff diff, ForeignKey previous) {
+        int childIndex = diff.getNextIndex(previous.childTable());
+        int parentIndex = diff.getNextIndex(previous.parentTable());
+        if (childIndex == SchemaDiff.ABSENT || parentIndex == SchemaDiff.ABSENT || previous.where() != null) {
+            return Optional.empty();
+        }
+        List<Integer> columns = sortChildColumns(stored, previous).stream()
+                .flatMap(previousColumn -> BoundTable.listIndexes(
+                                schema.getTable(childIndex).columns())
+                        .stream()
+                        .filter(column -> diff.getTable(childIndex).getPreviousColumn(column) == previousColumn))
+                .toList();
+        Table parent = schema.getTable(parentIndex);
+        Table previousParent = stored.getTable(previous.parentTable());
+        List<Integer> columnIds = parent.columns().stream().map(Column::id).toList();
+        boolean dropsKey = diff.getTable(parentIndex).hasConclusiveIds()
+                && previousParent.getColumns(previousParent.keyColumns()).stream()
+                        .anyMatch(column -> !columnIds.contains(column.id()));
+        // Only their names pair the columns of two composite keys.
+        boolean keepsOrder = columns.size() == 1
+                || parent.keyColumns().stream()
+                        .map(diff.getTable(parentIndex)::getPreviousColumn)
+                        .toList()
+                        .equals(previousParent.keyColumns());
+        return dropsKey
+                        && keepsOrder
+                        && !parent.hasSyntheticKey()
+                        && columns.size() == parent.keyColumns().size()
+                        && schema.foreignKeys().stream()
+                                .noneMatch(key -> key.childTable() == childIndex
+                                        && key.childColumns().containsAll(columns))
+                ? Optional.of(new ForeignKey(previous.name(), childIndex, columns, parentIndex, parent.keyColumns()))
+                : Optional.empty();
     }
 
     /** Returns no column unless {@code key} references the parent's key. */

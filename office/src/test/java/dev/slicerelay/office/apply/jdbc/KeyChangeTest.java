@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local values and children stay with their rows through a change of the key, or else stay saved. */
@@ -337,11 +338,11 @@ class KeyChangeTest extends OfficeTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void returningRowReplacesItsPlaceholder(boolean isLarge) throws SQLException {
+    @CsvSource({"false, integer", "true, integer", "false, integer unique", "true, integer unique"})
+    void returningRowReplacesItsPlaceholder(boolean isLarge, String previousKeyDefinition) throws SQLException {
         loadItems("id integer; name text", "1|a", "2|b");
         addNote("id", "integer", "1), (2");
-        migrateItems("id integer; name text; code text key");
+        migrateItems("id " + previousKeyDefinition + "; name text; code text key");
         office.executeSql("UPDATE item SET shelf = 'latest' WHERE id = 1");
         office.setLargeDeliveries(isLarge);
         office.deliverChanges("+item|3|c|z");
@@ -443,6 +444,36 @@ class KeyChangeTest extends OfficeTestBase {
 
         assertThat(listPartCodes()).containsExactly("1|a");
         assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void childrenKeepTheirParentsIfTheForeignKeyReturnsInALaterDelivery(boolean hasOwnTables) throws SQLException {
+        loadParts(hasOwnTables);
+        office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
+
+        for (String part : List.of("part: id integer; item_id integer", PART)) {
+            office.setSchema(TestSchemas.parseSchema("item: id#3 integer; code#2 text unique", part));
+            office.reconcileRows("item|2|a", "item|1|b", "item|9|c", "part|2|1", "part|3|9");
+        }
+
+        assertThat(listPartCodes()).containsExactly("1|a", "2|b", "3|c");
+        assertThat(office.listExceptions()).containsExactly("RETAINED part|1");
+    }
+
+    @Test
+    void invalidViewDoesNotStopARenumbering() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.SQLITE, "PostgreSQL allows no invalid view");
+        loadItems("id integer; code text unique", "1|a", "2|b", "3|c");
+        addNote("id", "integer", "2), (3");
+        office.executeSql("CREATE VIEW invalid AS SELECT * FROM missing");
+
+        migrateItems("id#3 bigint; code#2 text unique", "1|a", "2|c");
+        migrateItems("id#4 bigint; code#2 text unique", "2|a", "1|c");
+
+        assertShelves("code", "a|s1", "b|s2", "c|s3");
+        assertThat(office.queryRows("SELECT item_key, code FROM note JOIN item ON item_key = id_retired"))
+                .containsExactlyInAnyOrder("2|b", "3|c");
     }
 
     @Test

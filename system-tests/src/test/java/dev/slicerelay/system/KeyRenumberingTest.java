@@ -1,0 +1,82 @@
+package dev.slicerelay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Local data never goes to another row when the source replaces a key, also if the office cannot see that it renumbers rows. */
+class KeyRenumberingTest {
+    private static final String REPLACE_KEY =
+            "ALTER TABLE item DROP id CASCADE; ALTER TABLE item RENAME new_id TO id; ALTER TABLE item ADD PRIMARY KEY (id);";
+    private static final String ADD_FOREIGN_KEY = "ALTER TABLE part ADD FOREIGN KEY (item_id) REFERENCES item";
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final LocalCluster cluster = fixture.getCluster();
+
+    @BeforeEach
+    void startRelay() {
+        fixture.allowWarning("is no longer replicated");
+        fixture.commitSql("""
+                CREATE TABLE branch (id int PRIMARY KEY);
+                CREATE TABLE item (id int PRIMARY KEY, name text, price int, branch_id int);
+                CREATE TABLE part (id int PRIMARY KEY, item_id int REFERENCES item, branch_id int);
+                INSERT INTO branch VALUES (1), (2);
+                INSERT INTO item SELECT n, 'n' || n, 10 * n, 1 FROM generate_series(1, 4) n;
+                INSERT INTO part VALUES (1, 1, 1)""");
+        fixture.installRules("""
+                offices: branch
+                rules:
+                  - {table: item, office_column: branch_id}
+                  - {table: part, office_column: branch_id}
+                """);
+        cluster.startRelay();
+    }
+
+    @Test
+    void retainedChildKeepsItsLeavingParent() {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        office.execute("CREATE TABLE note (part_id int REFERENCES part); INSERT INTO note VALUES (1)");
+        deliverSql("UPDATE part SET branch_id = 2; UPDATE item SET branch_id = 2 WHERE id = 1");
+
+        deliverSql(formatNewColumn("5 - id") + REPLACE_KEY + "UPDATE part SET item_id = 4;" + ADD_FOREIGN_KEY);
+
+        assertThat(office.queryRows("SELECT name FROM part JOIN item ON item.id = item_id"))
+                .containsExactly("n1");
+    }
+
+    @Test
+    void localForeignKeyFollowsTheSourcesToAKeyOfAnotherType() {
+        Database office = startOffice(DatabaseKind.POSTGRESQL).getDatabase();
+        office.execute(ADD_FOREIGN_KEY);
+
+        deliverSql("ALTER TABLE item ADD new_id uuid; UPDATE item SET new_id = md5(id::text)::uuid;" + REPLACE_KEY
+                + "ALTER TABLE part ALTER item_id TYPE uuid USING md5(item_id::text)::uuid;" + ADD_FOREIGN_KEY);
+
+        fixture.awaitExactSlices();
+    }
+
+    private static String formatNewColumn(String expression) {
+        return "ALTER TABLE item ADD new_id bigint; UPDATE item SET new_id = " + expression + ";";
+    }
+
+    private OfficeProcess startOffice(DatabaseKind kind) {
+        OfficeProcess office = cluster.startOffice("1", kind);
+        fixture.awaitExactSlices();
+        office.getDatabase().execute("ALTER TABLE item ADD shelf text; UPDATE item SET shelf = name");
+        return office;
+    }
+
+    private void deliverSql(String sql) {
+        fixture.commitSql(sql);
+        cluster.waitForOffices(
+                cluster.getOffices().stream().filter(OfficeProcess::isAlive).toList());
+    }
+}
