@@ -1,13 +1,15 @@
-# Forced row security stops an office
+# Forced row security stopped an office
 
 **Found by** an independent tester of local data (a model).
 
-**Symptom.** Every delivery to the table fails with `query would be affected by row-level security policy`, even if the policy allows every
+**Symptom.** Every delivery to the table failed with `query would be affected by row-level security policy`, even if a policy allowed every
 row.
 
 **Cause.** The office sets `row_security = off`, because a policy that hid a row from a reference check or a comparison would lose or keep
 data silently.
 
-**Open.** No fix was attempted. It has to prove that no policy hides a row. `BYPASSRLS` for the office's role avoids the failure.
+**Fix.** `RowSecurity` turns the setting on while the catalog proves that the policies of the replicated tables and their neighbours accept
+every row. Each transaction checks that again after its writes. Under any other policy the office still fails, because it cannot see its
+rows. Suspending `FORCE` in each delivery was rejected: it blocks all readers.
 
-**Test.** In `ColumnDependentsTest`: `forcedRowSecurityThatAllowsEveryRowStopsNoDelivery`.
+**Test.** `RowSecurityTest`.

@@ -9,6 +9,8 @@ NULL, and an `UPDATE OF qty` trigger no longer fired.
 with its dependents.
 
 **Fix.** An `UPDATE` without triggers copies the values instead. If the types differ, the column gets a provisional type, as in any
-prevented change of type. The rename remains for a column in a key, and for values that the old type cannot hold.
+prevented change of type. For a column in a key, and for values that the old type cannot hold, the columns are renamed,
+and the views, triggers and generated columns are redirected to the new one.
 
-**Test.** In `ColumnDependentsTest`: `generatedColumnAndTriggerFollowAReplacedColumn`.
+**Test.** In `ColumnDependentsTest`: `generatedColumnAndTriggerFollowAReplacedColumn`,
+`generatedColumnViewAndTriggerFollowAReplacedReference` and `generatedColumnFollowsAReplacementThatTheOldTypeCannotHold`.

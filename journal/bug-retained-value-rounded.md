@@ -1,13 +1,21 @@
-# A retained row is converted by a plain cast
+# A change of type rounded the value of a retained row
 
 **Found by** an independent tester of local data (a model).
 
-**Symptom.** After `ALTER cost TYPE int USING cost * 100`, other rows have 1999, and a retained row has 20 for 19.99.
+**Symptom.** After `ALTER cost TYPE int USING cost * 100`, other rows had 1999, and a retained row had 20 for 19.99. In SQLite, a local
+unique index under which the rounded values collided made it NULL.
 
-**Cause.** The office does not know the `USING` expression, and the source may no longer have the row.
+**Cause.** The office applies a plain cast. It does not know the `USING` expression, and the source may no longer have the row.
 
-**Open.** No fix was attempted. Treating every rounded value as one without an equivalent would keep 19.99, but would also end the
-conversion that a change without `USING` needs, which `ColumnMigrationTest.convertsValuesOfParkedHeldAndRetainedRows` requires. A fix has to
-tell the two apart.
+**Fix.** `OriginalValues` copies the column before the change. After the delivery's writes it restores each rounded or cleared value of a
+row with an exception, unless the row's delivered version has the converted value. PostgreSQL repeats the migration with a type that holds
+both, and its deferred conversion waits for those rows.
 
-**Test.** In `ColumnDependentsTest`: `retainedRowIsNotRoundedWhenTheSourceScalesItsColumn`.
+Two options were rejected. Treating a rounded value as one without an equivalent sends every row again, and shows NULL to update triggers.
+Inferring from the other rows that the source used a plain cast is a guess.
+
+Keys and both ends of foreign keys are still rounded, because their types must agree. So are values that become `money`, which has no wider
+type that the office can read, or an `interval` of lower precision.
+
+**Test.** `OutdatedValueTest.retainedRowKeepsAValueThatTheNewTypeWouldRound` and the two after it.
+`retainedRowKeepsAReferenceThatTheNewTypeWouldRound` is expected to fail.

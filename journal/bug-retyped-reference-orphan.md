@@ -7,6 +7,6 @@
 **Cause.** SQLite compares stored text, and only the parent's was converted.
 
 **Fix.** Local children and their descendants get the parent's converted value first, without triggers. If a local unique index or a
-`STRICT` type refuses that, the values stay and the log names the column.
+`STRICT` type refuses that, [the parents keep their values too](bug-reference-conversion-merges-children.md).
 
 **Test.** In `ColumnDependentsTest`: `localDescendantsFollowARetypedUniqueColumn`.

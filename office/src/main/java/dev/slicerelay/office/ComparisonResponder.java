@@ -45,7 +45,7 @@ final class ComparisonResponder {
         return comparisonId;
     }
 
-    /** Queues a query. If it fails, the executor calls {@code failureHandler} and closes the link. */
+    /** Queues a query. If it fails, the executor closes the link, and calls {@code failureHandler} unless the database cancelled it. */
     void submitQuery(ComparisonQuery query, Consumer<Throwable> failureHandler) {
         executor.execute(() -> {
             try {
@@ -55,7 +55,9 @@ final class ComparisonResponder {
                         (page, last) -> sendPage(last ? DiscardedRows.appendTrailer(page, trailer) : page, last));
             } catch (RuntimeException | OutOfMemoryError e) {
                 if (!cancelled) {
-                    failureHandler.accept(e);
+                    if (!(e instanceof CancellationException)) {
+                        failureHandler.accept(e);
+                    }
                     link.close();
                 }
             }

@@ -15,6 +15,7 @@ import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.MessageCodec;
+import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.Token;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -306,6 +308,18 @@ class OfficeSessionTest {
         receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
         assertThat(session.hasResumableWork()).isFalse();
         assertThat(session.isIdle()).isFalse();
+    }
+
+    @Test
+    void reportsNoErrorForAComparisonWhoseSnapshotWasReleased() {
+        reconnectSession();
+        database.failure = new CancellationException();
+        receiveMessages(new Message.ComparisonRequest(1, QUERY));
+        runComparisonTasks();
+        assertThat(recorder.closed).isTrue();
+        OfficeReport report = reconnectSession().report();
+        assertThat(report.error()).isEmpty();
+        assertThat(report.auditRequested()).isTrue();
     }
 
     @Test

@@ -143,13 +143,19 @@ public final class BoundTable {
                 keyMatches,
                 true);
         sizeLookup = new Lookup(formatSizes(columnMatches), local.formatRowSource(), keyMatches, true);
-        rowDecoder = codec.createDecoder(schema, index, indexes);
+        // The lookup of a row's children binds its stored unique values.
+        rowDecoder = codec.createDecoder(schema, index, indexes).rememberInvalidValues(this::isInUniqueIndex);
         if (mayAlterValues()) {
             requireChecks(Operation.INSERT, Operation.UPDATE);
         }
         if (!keyColumns.stream().allMatch(this::isComparedBytewise)) {
             requireChecks(Operation.UPDATE, Operation.DELETE);
         }
+    }
+
+    private boolean isInUniqueIndex(Column column) {
+        return local.indexes().stream()
+                .anyMatch(candidate -> candidate.unique() && local.findIndex(candidate.columns(), column.name()) >= 0);
     }
 
     /** Neither database reads a text or binary value to find its length. */

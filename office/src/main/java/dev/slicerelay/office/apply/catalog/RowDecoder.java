@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Converts stored values of some columns of a table to images of these columns. Not thread-safe. */
@@ -47,6 +48,14 @@ public final class RowDecoder implements RowMapper<byte[]> {
         for (int index = 0; index < inKey.length; index++) {
             inKey[index] = table.keyColumns().contains(columns.get(index));
         }
+    }
+
+    /** Lets invalid values of the columns that match {@code filter} be bound again, as those of the key can. Returns this decoder. */
+    RowDecoder rememberInvalidValues(Predicate<Column> filter) {
+        for (int index = 0; index < inKey.length; index++) {
+            inKey[index] |= filter.test(definitions.get(index));
+        }
+        return this;
     }
 
     private boolean[] findComparedColumns() {

@@ -20,8 +20,9 @@ public interface DeferredTypes {
      * Leaves the type of {@code column} unchanged, because its change has failed with {@code cause}.
      *
      * @param convertsValues whether the relay assumes that the stored values have been converted
+     * @return whether some value differs from what the relay assumes
      */
-    default void keepType(TableName table, Column column, boolean convertsValues, SQLException cause)
+    default boolean keepType(TableName table, Column column, boolean convertsValues, SQLException cause)
             throws SQLException {
         throw cause;
     }
@@ -35,6 +36,10 @@ public interface DeferredTypes {
         return false;
     }
 
-    /** Gives a column, already named as {@code to}, a type that holds both its values and those of {@code to}. */
-    default void widenType(TableName table, Column from, Column to) throws SQLException {}
+    /**
+     * Gives a column, already named as {@code to}, a type that holds both its values and those of {@code to}.
+     *
+     * @param isConvertible the result of {@link SchemaStatements#canConvert}
+     */
+    default void widenType(TableName table, Column from, Column to, boolean isConvertible) throws SQLException {}
 }

@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** A connection to an office database, with everything in which SQLite and PostgreSQL differ. Not thread-safe. */
 public interface Dialect extends AutoCloseable {
@@ -65,6 +66,12 @@ public interface Dialect extends AutoCloseable {
     default List<Warning> pollStorageWarnings() throws SQLException {
         return List.of();
     }
+
+    /** Throws if the storage of {@code table} or of its indexes is damaged, or once {@code isCancelled} returns true. */
+    default void checkTableStorage(TableName table, BooleanSupplier isCancelled) throws SQLException {}
+
+    /** Throws if the storage has damage that a write could spread. It may read the whole database. */
+    default void checkWritableStorage() throws SQLException {}
 
     ErrorClass classifyError(SQLException error);
 

@@ -11,6 +11,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 
@@ -76,10 +77,32 @@ public abstract class SchemaStatements {
      *
      * @param isConvertible the result of {@link #canConvert}
      * @param isReplicated tests whether a table's column is replicated, and so has its own conversion
+     * @return the action that retypes the column, already named as {@code to}, if its referenced values must stay unconverted
      */
-    public void convertReferences(
+    public Optional<SqlSession.SqlAction> convertReferences(
             TableName table, Column from, Column to, boolean isConvertible, BiPredicate<TableName, String> isReplicated)
-            throws SQLException {}
+            throws SQLException {
+        return Optional.empty();
+    }
+
+    /** Stores the result of {@code query} in a table, which the caller must drop in the same transaction. */
+    public abstract void createScratchTable(String sqlName, String query) throws SQLException;
+
+    /** Runs {@code update}, perhaps twice, which gives a column values from before its change of type. It fires no trigger. */
+    public void runRestoringUpdate(TableName table, String columnName, SqlSession.SqlAction update)
+            throws SQLException {
+        runUncheckedUpdate(table, update);
+    }
+
+    /** Returns whether a delete from {@code table} fires a local trigger or rule. */
+    public abstract boolean hasDeleteTrigger(TableName table) throws SQLException;
+
+    /**
+     * Returns independent actions that make the views, triggers and generated columns that use a column use {@code targetName} instead.
+     * No other identifier in the database may contain {@code temporaryName}.
+     */
+    public abstract List<SqlSession.SqlAction> listRedirections(
+            TableName table, String temporaryName, String targetName);
 
     /** Locks {@code table} for DDL and returns true, or returns false without waiting if another transaction uses it. */
     public boolean tryLockTable(TableName table) throws SQLException {
@@ -181,8 +204,8 @@ public abstract class SchemaStatements {
     public abstract void clearColumn(TableName table, String columnName, String condition) throws SQLException;
 
     protected final void updateToNull(TableName table, String columnName, String condition) throws SQLException {
-        session.executeSql(
-                "UPDATE " + table.toSql() + " SET " + SqlText.quoteName(columnName) + " = NULL WHERE " + condition);
+        session.executeSql("UPDATE " + dialect.readRowSource(table) + " SET " + SqlText.quoteName(columnName)
+                + " = NULL WHERE " + condition);
     }
 
     /** Adds a column in which the existing rows have its initial value. Neither database rewrites them for that. */

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.jdbc;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ final class DatabaseWriter implements AutoCloseable {
     private @Nullable Schema storedSchema;
     private LocalState local;
     private boolean usable = true;
+    private boolean mayBeDamaged;
 
     /** Takes ownership of {@code dialect}, unless it throws. */
     DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift, long minMergedRowCount)
@@ -81,6 +84,7 @@ final class DatabaseWriter implements AutoCloseable {
             dialect.getTransactions().commitTransaction();
             if (dialect.getWriteMonitor().pollWrites(local.schema()) && storedSchema != null) {
                 drift.recordExternalWrite();
+                mayBeDamaged = true;
             }
         } catch (SQLException e) {
             local.pending().close();
@@ -200,6 +204,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount)
             throws SQLException {
+        checkStorage();
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
         }
@@ -221,6 +226,15 @@ final class DatabaseWriter implements AutoCloseable {
                     runWork(work, fallback);
                 }
             }
+        }
+    }
+
+    /** Throws until the storage has passed a check, if it was changed while the office was stopped or a merge has found it invalid. */
+    private void checkStorage() throws SQLException {
+        mayBeDamaged |= merger.pollFormatError();
+        if (mayBeDamaged) {
+            dialect.checkWritableStorage();
+            mayBeDamaged = false;
         }
     }
 
@@ -301,6 +315,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     /** A long transaction would meet another deadlock on every attempt, so it is repeated under table locks. */
     private void runWork(TransactionWork work, ApplyStrategy.Sql firstStrategy) throws SQLException {
+        checkStorage();
         try {
             runAttempts(work, firstStrategy, List.of());
         } catch (SQLException e) {
@@ -357,13 +372,18 @@ final class DatabaseWriter implements AutoCloseable {
         throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
     }
 
-    /** Returns the tables, as stored, that {@code work} removes or delivers with another definition. */
+    /** Returns the tables, as stored, that {@code work} delivers with another definition. */
     private List<Table> listChangedTables(TransactionWork work) {
-        return compareSchema(work.schema()) == SchemaChange.MIGRATION
-                ? work.previous().schema().tables().stream()
-                        .filter(table -> !work.schema().tables().contains(table))
-                        .toList()
-                : List.of();
+        if (compareSchema(work.schema()) != SchemaChange.MIGRATION) {
+            return List.of();
+        }
+        Schema previous = work.previous().schema();
+        SchemaDiff diff = SchemaDiff.between(previous, work.schema());
+        return IntStream.range(0, previous.tables().size())
+                .filter(index -> diff.getNextIndex(index) != SchemaDiff.ABSENT)
+                .mapToObj(previous::getTable)
+                .filter(table -> !work.schema().tables().contains(table))
+                .toList();
     }
 
     private SqlAttempt beginAttempt(ApplyStrategy.Sql strategy, SchemaChange schemaChange) throws SQLException {

@@ -100,6 +100,9 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                     ? 0
                     : scanStoredRows(table, mapping, pendingKeyHashes, consumer);
             if (!scannedTables.get(table)) {
+                if (mapping != null && schema.equals(stored)) {
+                    reader.checkTableStorage(mapping.local().name(), closed::get);
+                }
                 orphanFree = orphanFree
                         && mapping != null
                         && isOrphanFree(mapping.local().name());

@@ -2,8 +2,10 @@ package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.Row;
 import dev.slicerelay.office.apply.OfficeDatabase.ComparisonSnapshot;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.DiscardedRows;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A snapshot that the writer can end once every table has been scanned. An application's blocking checkpoint holds the write lock and
  * waits for the snapshot, while the message that ends the comparison waits behind a delivery. Only an audit that has found a
- * difference scans again; it then fails, and is repeated.
+ * difference scans again; it is then cancelled, and repeated.
  */
 final class ReleasableSnapshot implements ComparisonSnapshot {
     private final ComparisonSnapshot snapshot;
@@ -40,7 +42,11 @@ final class ReleasableSnapshot implements ComparisonSnapshot {
     @Override
     public void scanTable(int table, Consumer<Row> consumer) {
         startedScanCount.incrementAndGet();
-        snapshot.scanTable(table, consumer);
+        try {
+            snapshot.scanTable(table, consumer);
+        } catch (OfficeDatabaseException e) {
+            throw released ? new CancellationException("the comparison was closed for a blocking checkpoint") : e;
+        }
         finishedScanCount.incrementAndGet();
     }
 

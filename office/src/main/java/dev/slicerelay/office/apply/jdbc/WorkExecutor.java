@@ -324,7 +324,7 @@ final class WorkExecutor {
     private void recordMigration(Migration migration, boolean isFirstSchema) {
         if (isFirstSchema) {
             drift.recordNoOrphans();
-        } else if (migration.hasRestoredObjects()) {
+        } else if (migration.hasRestoredObjects() || migration.hasUnconvertedRows()) {
             drift.recordExternalWrite();
         }
         if (!migration.getProblems().isEmpty() && !migration.getProblems().equals(schemaProblems)) {

@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.sqlite.PageAccess;
 import dev.slicerelay.office.apply.sqlite.SqlitePageTransaction;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.DatabaseFormatException;
 import dev.slicerelay.sqlitefile.PageTransaction;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class PageMerger {
     private final Dialect dialect;
     private final StateTables stateTables;
     private boolean isConnectionUsable = true;
+    private boolean hasFormatError;
 
     public PageMerger(Dialect dialect, StateTables stateTables) {
         this.dialect = dialect;
@@ -40,6 +42,13 @@ public final class PageMerger {
     /** Returns false if a merge has failed and may have committed. The caller must then replace the connection. */
     public boolean isConnectionUsable() {
         return isConnectionUsable;
+    }
+
+    /** Returns whether a merge was declined since the last poll because the file may be damaged. */
+    public boolean pollFormatError() {
+        boolean result = hasFormatError;
+        hasFormatError = false;
+        return result;
     }
 
     /** No transaction may be open, and none is open afterwards. */
@@ -80,6 +89,7 @@ public final class PageMerger {
         if (cause instanceof SQLException error && dialect.classifyError(error) == Dialect.ErrorClass.TRANSIENT) {
             throw error;
         }
+        hasFormatError |= cause instanceof DatabaseFormatException;
         return new MergeOutcome.Declined(cause.getMessage() == null ? cause.toString() : cause.getMessage());
     }
 

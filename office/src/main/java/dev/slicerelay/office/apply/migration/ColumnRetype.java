@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the type of one column, which already has its new name, or leaves that to {@link DeferredTypes}. */
 final class ColumnRetype {
@@ -22,7 +23,18 @@ final class ColumnRetype {
     /** Whether some value has no equivalent that a comparison could report. */
     private final boolean isUnknown;
 
-    ColumnRetype(Dialect dialect, TableMapping mapping, ColumnMapping column, Column from) {
+    /** The result of {@link SchemaStatements#convertReferences}. */
+    private final @Nullable SqlAction partialRetype;
+
+    private boolean hasUnconvertedRows;
+
+    ColumnRetype(
+            Dialect dialect,
+            TableMapping mapping,
+            ColumnMapping column,
+            Column from,
+            @Nullable SqlAction partialRetype) {
+        this.partialRetype = partialRetype;
         this.dialect = dialect;
         this.mapping = mapping;
         this.from = from;
@@ -45,8 +57,13 @@ final class ColumnRetype {
                 && mapping.table().getColumns(mapping.table().keyColumns()).contains(to)) {
             throw error;
         }
-        deferredTypes.keepType(table, to, !isUnknown, error);
+        hasUnconvertedRows = deferredTypes.keepType(table, to, !isUnknown, error);
         return false;
+    }
+
+    /** See {@link Migration#hasUnconvertedRows}. */
+    boolean hasUnconvertedRows() {
+        return hasUnconvertedRows || (partialRetype != null && !isUnknown);
     }
 
     private boolean keepsValues() {
@@ -57,10 +74,12 @@ final class ColumnRetype {
         deferredTypes.requireNoOlderSnapshot();
 
         SqlAction retype = () -> {
-            if (!isUnknown) {
+            if (partialRetype != null) {
+                partialRetype.run();
+            } else if (deferredTypes.needsWiderType(mapping.table(), to)) {
+                deferredTypes.widenType(table, from, to, !isUnknown);
+            } else if (!isUnknown) {
                 statements.retypeColumn(table, to, statements.formatConversion(to.name(), to));
-            } else if (keepsValues()) {
-                deferredTypes.widenType(table, from, to);
             } else {
                 statements.convertColumn(table, from, to);
             }

@@ -8,11 +8,13 @@ import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.Rounding;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.OriginalValues;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -69,6 +71,7 @@ public final class Migration {
     private boolean changedCatalog;
     private boolean keptAllRows;
     private boolean discardedValues;
+    private boolean hasUnconvertedRows;
 
     /** Migrates from the local schema {@code stored}, which is null before the first delivery, to that of {@code removals}. */
     public Migration(Dialect dialect, @Nullable Schema stored, TableRemovals removals, KeyMigration keys) {
@@ -89,6 +92,11 @@ public final class Migration {
     /** Returns whether a table or column of the stored schema was missing, so that its values are missing now. */
     public boolean hasRestoredObjects() {
         return restoredObjects;
+    }
+
+    /** Returns whether some row may lack the converted value that the comparison has reported for it. */
+    public boolean hasUnconvertedRows() {
+        return hasUnconvertedRows;
     }
 
     /** Returns whether {@link #prepareTables} has created, adopted, emptied, restored or removed a table. */
@@ -137,12 +145,13 @@ public final class Migration {
         } else if (stored != null) {
             dropUnreferencedIndexes(catalog);
         }
-        RetypedReferences.convertValues(dialect, mappings);
+        RetypedReferences references = RetypedReferences.convertValues(dialect, mappings);
         for (Map.Entry<Integer, TableMapping> entry : mappingsByTable.entrySet()) {
             TableMapping mapping = entry.getValue();
             if (mapping.previous() != null && (mapping.isAltered() || restoredObjects)) {
-                TableMigration migration = new TableMigration(dialect, mapping, mapping.previous());
+                TableMigration migration = new TableMigration(dialect, mapping, mapping.previous(), references);
                 unwrittenValuesByTable.put(entry.getKey(), migration.migrateTable(reloads));
+                hasUnconvertedRows |= migration.hasUnconvertedRows();
                 migration.getClearedColumns().forEach(column -> clearedColumns.add(Map.entry(mapping.table(), column)));
             }
         }
@@ -193,6 +202,7 @@ public final class Migration {
                 mappings.add(mapping);
                 mappingsByTable.put(table, mapping);
                 registerLossyConversions(table, mapping);
+                saveOriginalValues(catalog, table, mapping);
             }
             restoredObjects |= lacksStoredColumn(schema.getTable(table), mapping);
         }
@@ -232,6 +242,33 @@ public final class Migration {
                                 + SqlText.quoteName(column.previous().name()) + " IS NOT NULL",
                         result -> keyHashes.add(Hashing.hashBytes(decoder.mapRow(result))));
                 unconvertedValues.addColumn(tableIndex, mapping.columns().indexOf(column), keyHashes.build());
+            }
+        }
+    }
+
+    /** Omits keys and both ends of foreign keys, whose values and types must agree. */
+    private void saveOriginalValues(LocalCatalog catalog, int tableIndex, TableMapping mapping) throws SQLException {
+        if (mapping.reloaded() || !mapping.isRetyped()) {
+            return;
+        }
+        LocalTable local = mapping.local();
+        List<String> keyColumns = TableMigration.listKeyColumns(catalog, local.name());
+        for (int index = 0; index < mapping.columns().size(); index++) {
+            SchemaMapping.ColumnMapping column = mapping.columns().get(index);
+            Column previous = column.previous();
+            if (previous != null
+                    && column.retyped()
+                    && Rounding.mayRound(previous, column.column())
+                    && local.findIndex(keyColumns, previous.name()) < 0
+                    && !schema.listComparedColumns(tableIndex).contains(index)) {
+                OriginalValues values = new OriginalValues(dialect, tableIndex, index);
+                values.saveValues(
+                        local,
+                        previous,
+                        mapping.listKeyColumns().stream()
+                                .map(SchemaMapping.ColumnMapping::expression)
+                                .toList());
+                unconvertedValues.addOriginalValues(values);
             }
         }
     }

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class TableMigration {
     private static final Logger LOG = LoggerFactory.getLogger(TableMigration.class);
 
+    private static final String REPLACED_COLUMN = SqlText.OWN_PREFIX + "replaced_column";
     private static final String SAVED_VALUES_CONDITION = " WHERE table_name = ? AND column_name = ?";
 
     private final Dialect dialect;
@@ -40,8 +41,12 @@ final class TableMigration {
     private final RenamedColumnViews views;
     private final Map<Integer, String> unwrittenValues = new HashMap<>();
     private final List<Column> clearedColumns = new ArrayList<>();
+    private final RetypedReferences retypedReferences;
+    private boolean hasUnconvertedRows;
 
-    TableMigration(Dialect dialect, TableMapping mapping, Table previous) throws SQLException {
+    TableMigration(Dialect dialect, TableMapping mapping, Table previous, RetypedReferences retypedReferences)
+            throws SQLException {
+        this.retypedReferences = retypedReferences;
         this.dialect = dialect;
         this.mapping = mapping;
         this.previous = previous;
@@ -100,6 +105,19 @@ final class TableMigration {
     /** Returns the columns in which {@link #migrateTable} may have replaced values by NULL, until the delivery's writes. */
     List<Column> getClearedColumns() {
         return clearedColumns;
+    }
+
+    /** See {@link Migration#hasUnconvertedRows}. */
+    boolean hasUnconvertedRows() {
+        return hasUnconvertedRows;
+    }
+
+    /** Returns the columns of the primary key of {@code table}, and those at either end of its foreign keys. */
+    static List<String> listKeyColumns(LocalCatalog catalog, TableName table) {
+        List<String> columns = new ArrayList<>(catalog.getTable(table).getPrimaryKey());
+        catalog.getForeignKeysFrom(table).forEach(key -> columns.addAll(key.childColumns()));
+        catalog.getForeignKeysTo(table).forEach(key -> columns.addAll(key.parentColumns()));
+        return columns;
     }
 
     private void removeColumn(String column) throws SQLException {
@@ -190,7 +208,7 @@ final class TableMigration {
     /**
      * Gives a column the name of an empty local one, which is usually a dropped column that a view has kept. The values move
      * there, so that the view reads them. If the column is in a key, or a local object prevents the move, the local column gets
-     * another name instead.
+     * another name instead, and its dependents are redirected.
      */
     private void replaceLocalColumn(String currentName, String newName, Column column) throws SQLException {
         LocalCatalog catalog = dialect.readCatalog();
@@ -198,13 +216,22 @@ final class TableMigration {
         while (catalog.getTable(name).findColumn(unusedName).isPresent()) {
             unusedName += TableRemovals.DISPLACED_SUFFIX;
         }
-        List<String> keyColumns = new ArrayList<>(catalog.getTable(name).getPrimaryKey());
-        catalog.getForeignKeysFrom(name).forEach(key -> keyColumns.addAll(key.childColumns()));
-        catalog.getForeignKeysTo(name).forEach(key -> keyColumns.addAll(key.parentColumns()));
         Column target = new Column(column.id(), newName, column.kind(), column.scale(), column.sqlType(), false);
-        if (keyColumns.contains(currentName) || !tryCopyValues(catalog.getTable(name), currentName, target)) {
-            statements.renameColumn(name, newName, unusedName);
+        if (listKeyColumns(catalog, name).contains(currentName)
+                || !tryCopyValues(catalog.getTable(name), currentName, target)) {
+            statements.renameColumn(name, newName, REPLACED_COLUMN);
             statements.renameColumn(name, currentName, newName);
+            for (SqlSession.SqlAction redirection : statements.listRedirections(name, REPLACED_COLUMN, newName)) {
+                SQLException error = dialect.getTransactions().runInSavepoint(redirection);
+                if (error != null) {
+                    LOG.warn(
+                            "A local object stays with the empty column {} of table {}: {}",
+                            unusedName,
+                            name,
+                            dialect.describeError(error));
+                }
+            }
+            statements.renameColumn(name, REPLACED_COLUMN, unusedName);
         } else {
             statements.renameColumn(name, currentName, unusedName);
             removeColumn(unusedName);
@@ -229,8 +256,8 @@ final class TableMigration {
             }
             String value = hasSameType ? source : "CAST(" + sourceText + " AS " + localColumn.castType() + ")";
             statements.runDespiteViolatedChecks(name, () -> statements.fillColumn(table, target.name(), value));
-            if (session.hasRows("SELECT 1 FROM " + name.toSql() + " WHERE CAST(" + SqlText.quoteName(target.name())
-                    + " AS TEXT) IS DISTINCT FROM " + sourceText)) {
+            if (session.hasRows("SELECT 1 FROM " + table.formatRowSource() + " WHERE CAST("
+                    + SqlText.quoteName(target.name()) + " AS TEXT) IS DISTINCT FROM " + sourceText)) {
                 throw error;
             }
         };
@@ -247,9 +274,17 @@ final class TableMigration {
         if (previousColumn.notNull() && !column.notNull()) {
             allowNulls(previousColumn.name(), column.name());
         }
-        if (columnMapping.retyped()
-                && new ColumnRetype(dialect, mapping, columnMapping, previousColumn).retypeOrDefer()) {
-            clearedColumns.add(column);
+        if (columnMapping.retyped()) {
+            ColumnRetype retype = new ColumnRetype(
+                    dialect,
+                    mapping,
+                    columnMapping,
+                    previousColumn,
+                    retypedReferences.findPartialRetype(mapping.table(), column));
+            if (retype.retypeOrDefer()) {
+                clearedColumns.add(column);
+            }
+            hasUnconvertedRows |= retype.hasUnconvertedRows();
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -48,7 +47,7 @@ final class InheritanceChildren {
                 + table.toSql();
     }
 
-    void detachChildren(List<Table> tables) throws SQLException {
+    void detachChildren(List<TableName> tables) throws SQLException {
         if (tables.isEmpty()) {
             return;
         }
@@ -59,8 +58,8 @@ final class InheritanceChildren {
                         new TableName(result.getString(2), result.getString(3)),
                         result.getLong(4),
                         result.getString(5)),
-                tables.stream().map(Table::namespace).toArray(String[]::new),
-                tables.stream().map(Table::name).toArray(String[]::new));
+                tables.stream().map(TableName::namespace).toArray(String[]::new),
+                tables.stream().map(TableName::name).toArray(String[]::new));
         statements.lockTables(inheritances.stream().map(Inheritance::parent).collect(Collectors.toSet()));
         for (Inheritance inheritance : inheritances) {
             statements.alterTable(
@@ -72,10 +71,17 @@ final class InheritanceChildren {
     /** A child stays detached if it cannot get the parent's columns with all its values. */
     void attachChildren() throws SQLException {
         for (Inheritance inheritance : inheritances) {
+            // The migration may have dropped a child that was replicated.
+            if (!session.hasRows("SELECT 1 FROM pg_class WHERE oid = ?::oid", inheritance.childId())) {
+                continue;
+            }
             TableName child = readName(inheritance.childId());
             TableName parent = readName(inheritance.parentId());
             SQLException error = dialect.getTransactions().runInSavepoint(() -> {
-                migrateColumns(inheritance, child);
+                // A replicated child has had its own migration.
+                if (!PostgresSchemaStatements.isWatched(session, child)) {
+                    migrateColumns(inheritance, child);
+                }
                 statements.alterTable(child, "INHERIT " + parent.toSql());
             });
             if (error != null) {
@@ -124,8 +130,9 @@ final class InheritanceChildren {
 
     private void retypeColumn(TableName child, InheritedColumn column) throws SQLException {
         String conversion = PostgresConversions.formatConversion(column.name(), column.type());
-        if (session.hasRows("SELECT 1 FROM " + child.toSql() + " WHERE " + conversion + "::text::" + column.childType()
-                + "::text IS DISTINCT FROM " + SqlText.quoteName(column.name()) + "::text")) {
+        String intermediateType = column.type().matches("numeric\\(.*\\)") ? "::" : "::text::";
+        if (session.hasRows("SELECT 1 FROM " + child.toSql() + " WHERE " + conversion + intermediateType
+                + column.childType() + "::text IS DISTINCT FROM " + SqlText.quoteName(column.name()) + "::text")) {
             throw new RejectedWriteException(
                     "type " + column.type() + " cannot hold a value of column " + column.name());
         }

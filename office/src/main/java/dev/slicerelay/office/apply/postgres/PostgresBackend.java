@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,9 @@ public final class PostgresBackend implements Backend {
                 executor.addBinarySendOid(type.arrayOid);
             }
             session.executeScript("postgres/session");
+            if (session.hasRows("SELECT 1 FROM pg_policy")) {
+                RowSecurity.readState(session, List.of()).updateSetting(session);
+            }
             session.executeSql(setupSql);
             session.getConnection().setAutoCommit(false);
             return session.getConnection();

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.Rounding;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
@@ -31,11 +32,16 @@ final class PostgresConversions {
         if (INTEGER_TYPES.contains(first) && INTEGER_TYPES.contains(second)) {
             return INTEGER_TYPES.get(Math.max(INTEGER_TYPES.indexOf(first), INTEGER_TYPES.indexOf(second)));
         }
-        return isExactNumber(first) && isExactNumber(second) ? "numeric" : "text";
+        if (first.startsWith("timestamp")
+                && (second.startsWith("timestamp") || second.equals("date"))
+                && !(first + second).contains("[")) {
+            return (second.equals("date") ? first : second).replaceFirst("\\(\\d\\)", "");
+        }
+        return isNumber(first) && isNumber(second) ? "numeric" : "text";
     }
 
-    private static boolean isExactNumber(String type) {
-        return INTEGER_TYPES.contains(type) || type.matches("numeric(\\(.*\\))?");
+    private static boolean isNumber(String type) {
+        return INTEGER_TYPES.contains(type) || type.matches("numeric(\\(.*\\))?|real|double precision");
     }
 
     /** Returns whether a foreign key between two types is possible, as far as their names tell. */
@@ -60,6 +66,17 @@ final class PostgresConversions {
         dialect.getTransactions()
                 .runInSavepoint(() -> session.scanRows(probe, result -> isConvertible[0] = result.getLong(1) == 0));
         return isConvertible[0];
+    }
+
+    /** Returns whether {@link #formatConversion} rounds a value. Requires {@link #canConvert}. */
+    boolean roundsValue(String rowSource, String columnName, String type) throws SQLException {
+        boolean[] isRounded = new boolean[1];
+        session.scanRows(
+                "SELECT * FROM (SELECT " + SqlText.quoteName(columnName) + "::text, "
+                        + formatConversion(columnName, type) + "::text FROM " + rowSource
+                        + ") texts (original, converted) WHERE original <> converted",
+                result -> isRounded[0] = isRounded[0] || Rounding.isRounded(result.getString(1), result.getString(2)));
+        return isRounded[0];
     }
 
     /** Returns the condition that {@code converted}, which has {@code type}, is shorter or longer than {@code original}. */

@@ -5,6 +5,8 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.DeferredTypes;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
@@ -59,26 +61,38 @@ final class PostgresDeferredTypes implements DeferredTypes {
     }
 
     @Override
-    public void keepType(TableName table, Column column, boolean convertsValues, SQLException cause)
+    public boolean keepType(TableName table, Column column, boolean convertsValues, SQLException cause)
             throws SQLException {
         LOG.warn(
                 "Column {} of table {} keeps its type for now: {}", column.name(), table, dialect.describeError(cause));
         markColumn(table, column.name());
-        if (convertsValues) {
-            SchemaStatements statements = dialect.getSchemaStatements();
-            String name = SqlText.quoteName(column.name());
-            String text = statements.formatConversion(column.name(), column) + "::text";
-            String update = "UPDATE " + table.toSql() + " SET " + name + " = " + text + "::"
-                    + dialect.readCatalog()
-                            .getTable(table)
-                            .getColumn(column.name())
-                            .castType() + " WHERE " + name
-                    + "::text <> " + text;
-            // A value that the provisional type cannot hold stays as it is, until the later conversion.
+        if (!convertsValues) {
+            return false;
+        }
+        SchemaStatements statements = dialect.getSchemaStatements();
+        LocalTable local = dialect.readCatalog().getTable(table);
+        String name = SqlText.quoteName(column.name());
+        String text = statements.formatConversion(column.name(), column) + "::text";
+        String condition = " WHERE " + name + "::text <> " + text;
+        String update = "UPDATE " + local.formatRowSource() + " SET " + name + " = " + text + "::"
+                + local.getColumn(column.name()).castType() + condition;
+        if (!hasResettingReference(table, column.name())) {
+            // It fails if the provisional type cannot hold a value, or a constraint refuses one.
             dialect.getTransactions()
                     .runInSavepoint(() -> statements.runWithoutTriggers(
                             table, () -> dialect.getSession().executeSql(update)));
         }
+        return dialect.getSession().hasRows("SELECT 1 FROM " + local.formatRowSource() + condition);
+    }
+
+    /** Returns whether a foreign key references {@code column} with ON UPDATE SET NULL or SET DEFAULT. */
+    private boolean hasResettingReference(TableName table, String column) throws SQLException {
+        return dialect.getSession()
+                .hasRows(
+                        "SELECT 1 FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)"
+                                + " WHERE confrelid = ?::regclass AND attname = ? AND confupdtype IN ('n', 'd')",
+                        table.toSql(),
+                        column);
     }
 
     /** Money is read through a cast, which an outdated value may fail. */
@@ -93,21 +107,24 @@ final class PostgresDeferredTypes implements DeferredTypes {
     }
 
     @Override
-    public void widenType(TableName table, Column from, Column to) throws SQLException {
+    public void widenType(TableName table, Column from, Column to, boolean isConvertible) throws SQLException {
         String localType =
                 dialect.readCatalog().getTable(table).getColumn(to.name()).type();
         String commonType = PostgresConversions.selectCommonType(localType, to.sqlType());
-        new PostgresConversions(dialect)
-                .runWithConversion(
-                        from,
-                        to,
-                        conversion -> new TableRewrite(dialect)
-                                .retypeColumn(
-                                        table,
-                                        to.name(),
-                                        commonType,
-                                        "coalesce(" + conversion + "::text, " + SqlText.quoteName(to.name())
-                                                + "::text)::" + commonType));
+        // A delivery writes a boolean as t or f.
+        String textCast = to.kind() == ValueKind.BOOLEAN ? "::varchar(1)" : "::text";
+        SqlSession.SqlConsumer<String> retype = conversion -> new TableRewrite(dialect)
+                .retypeColumn(
+                        table,
+                        to.name(),
+                        commonType,
+                        "coalesce(" + conversion + textCast + ", " + SqlText.quoteName(to.name()) + "::text)::"
+                                + commonType);
+        if (isConvertible) {
+            retype.accept(PostgresConversions.formatConversion(to.name(), to.sqlType()));
+        } else {
+            new PostgresConversions(dialect).runWithConversion(from, to, retype);
+        }
         markColumn(table, to.name());
     }
 
@@ -117,11 +134,13 @@ final class PostgresDeferredTypes implements DeferredTypes {
             long nonce = dialect.getSession().queryLong("SELECT txid_current()");
             String name = MARK_PREFIX
                     + HexFormat.of().toHexDigits(Hashing.hashBytes((nonce + column).getBytes(StandardCharsets.UTF_8)));
+            // A child that lacked an inheritable constraint could not be attached again.
+            String option = dialect.readRowSource(table).equals(table.toSql()) ? "" : " NO INHERIT";
             dialect.getSchemaStatements()
                     .alterTable(
                             table,
-                            "ADD CONSTRAINT " + name + " CHECK (num_nulls(" + SqlText.quoteName(column)
-                                    + ") >= 0) NOT VALID");
+                            "ADD CONSTRAINT " + name + " CHECK (num_nulls(" + SqlText.quoteName(column) + ") >= 0)"
+                                    + option + " NOT VALID");
         }
     }
 

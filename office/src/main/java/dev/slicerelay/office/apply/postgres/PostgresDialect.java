@@ -90,7 +90,7 @@ final class PostgresDialect implements Dialect {
     @Override
     public SqlSession.SqlAction detachInheritanceChildren(List<Table> tables) throws SQLException {
         InheritanceChildren children = new InheritanceChildren(this);
-        children.detachChildren(tables);
+        children.detachChildren(tables.stream().map(this::getTableName).toList());
         return children::attachChildren;
     }
 

@@ -128,6 +128,29 @@ final class PostgresSchemaStatements extends SchemaStatements {
         return PostgresConversions.formatConversion(columnName, to.sqlType());
     }
 
+    /** The role may lack TEMPORARY. No publication includes an unlogged table. */
+    @Override
+    public void createScratchTable(String sqlName, String query) throws SQLException {
+        session.executeSql("CREATE UNLOGGED TABLE "
+                + session.queryList(
+                                "SELECT relnamespace::regnamespace FROM pg_class WHERE oid = '_slicerelay_state'::regclass",
+                                result -> result.getString(1))
+                        .getFirst()
+                + "." + sqlName + " AS " + query);
+    }
+
+    @Override
+    public boolean hasDeleteTrigger(TableName table) throws SQLException {
+        return session.hasRows(
+                SqlText.loadResource("postgres/table-tree") + SqlText.loadResource("postgres/delete-triggers"),
+                table.toSql());
+    }
+
+    @Override
+    public List<SqlSession.SqlAction> listRedirections(TableName table, String temporaryName, String targetName) {
+        return new ColumnRedirection(dialect, table, temporaryName, targetName).listActions();
+    }
+
     @Override
     public void lockTables(Set<TableName> tables) throws SQLException {
         TableLocks.lockTables(session, tables);
@@ -371,13 +394,18 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public void watchWrites(TableName table) throws SQLException {
-        if (!session.hasRows(
-                "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND tgname = '_slicerelay_notify'",
-                table.toSql())) {
+        if (!isWatched(session, table)) {
             createStateObjects(session, "postgres/notify-function");
             session.executeSql(SqlText.loadResource("postgres/notify-trigger").replace("%s", table.toSql()));
             alterTable(table, "ENABLE ALWAYS TRIGGER _slicerelay_notify");
         }
+    }
+
+    /** Returns whether {@link #watchWrites} has run for {@code table}, as it does for each replicated one. */
+    static boolean isWatched(SqlSession session, TableName table) throws SQLException {
+        return session.hasRows(
+                "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND tgname = '_slicerelay_notify'",
+                table.toSql());
     }
 
     @Override

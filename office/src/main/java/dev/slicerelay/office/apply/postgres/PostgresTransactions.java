@@ -6,6 +6,7 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -24,6 +25,7 @@ final class PostgresTransactions extends Transactions {
     /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
     private boolean needsDeferral;
 
+    private boolean mustDisableRowSecurity;
     private List<Table> watchedTables = List.of();
 
     PostgresTransactions(Dialect dialect, PostgresRowStatements rowStatements) {
@@ -48,8 +50,22 @@ final class PostgresTransactions extends Transactions {
                 session.executeUpdate(DEFER_CONSTRAINTS);
             }
             needsDeferral = result.getBoolean(2);
+            if (result.getBoolean(3)) {
+                checkRowSecurity();
+            }
             return result.getLong(1);
         }
+    }
+
+    /** A change of policies needs a lock that conflicts with every statement, so a check after the writes covers all of them. */
+    private void checkRowSecurity() throws SQLException {
+        RowSecurity security = RowSecurity.readState(session, watchedTables);
+        if (security.isEnabled() && security.filteredTable() != null) {
+            mustDisableRowSecurity = true;
+            throw new RejectedWriteException(
+                    "a row-level security policy of table " + security.filteredTable() + " may hide rows");
+        }
+        security.updateSetting(session);
     }
 
     @Override
@@ -142,6 +158,11 @@ final class PostgresTransactions extends Transactions {
     public void rollbackTransaction() throws SQLException {
         rowStatements.endTransaction();
         session.getConnection().rollback();
+        if (mustDisableRowSecurity) {
+            mustDisableRowSecurity = false;
+            session.executeSql("SET row_security = off");
+            session.getConnection().commit();
+        }
     }
 
     @Override

@@ -206,8 +206,10 @@ final class PostgresUserTypes implements UserTypes {
         List<ColumnConversion.Target> widerTargets = new ArrayList<>();
         for (MarkedColumn marked : columns) {
             String type = marked.column().sqlType();
-            if (new PostgresConversions(dialect)
-                    .canConvert(marked.table().toSql(), marked.column().name(), type)) {
+            PostgresConversions conversions = new PostgresConversions(dialect);
+            String rowSource = dialect.readRowSource(marked.table());
+            if (conversions.canConvert(rowSource, marked.column().name(), type)
+                    && !conversions.roundsValue(rowSource, marked.column().name(), type)) {
                 finalTargets.add(marked.createTarget(type));
                 continue;
             }
@@ -279,10 +281,16 @@ final class PostgresUserTypes implements UserTypes {
                         .filter(target -> !target.fromType().equals(target.toType()))
                         .toList());
         String failure = tryTransaction(() -> {
+            InheritanceChildren children = new InheritanceChildren(dialect);
+            children.detachChildren(targets.stream()
+                    .map(ColumnConversion.Target::table)
+                    .distinct()
+                    .toList());
             conversion.runWithoutDependents(conversion::retypeColumns);
             for (ColumnConversion.Target target : isFinalType ? targets : List.<ColumnConversion.Target>of()) {
                 deferredTypes.unmarkColumn(target.table(), target.column());
             }
+            children.attachChildren();
         });
         if (failure == null) {
             return;

@@ -41,6 +41,10 @@ final class PostgresValueCodec extends ValueCodec {
     @Override
     public void decodeNonNull(Column column, boolean isCompared, Object value, RowWriter output) {
         String text = value.toString();
+        if (column.kind() == ValueKind.DATE && text.contains(":")) {
+            // The column's provisional type may be a timestamp.
+            text = text.replaceFirst(" 00:00:00(\\+00)?(?= BC|$)", "");
+        }
         PostgresText.parseValue(
                 column, isCompared && column.kind() == ValueKind.NUMERIC ? trimFraction(text) : text, output);
     }

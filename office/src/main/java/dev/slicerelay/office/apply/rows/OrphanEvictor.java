@@ -34,6 +34,7 @@ public final class OrphanEvictor {
     private final PendingChanges pending;
     private final ChangeWriter writer;
     private final List<ForeignKey> uncheckedKeys;
+    private @Nullable BitSet triggerFiringTables;
 
     /** {@code uncheckedKeys} are the foreign keys that stored rows may violate. */
     public OrphanEvictor(
@@ -70,6 +71,7 @@ public final class OrphanEvictor {
         uncheckedKeys.forEach(key -> unscannedTables.set(key.childTable()));
         unconvertedValues.forEachRow(schema, pending, writer, row -> {
             if (!row.isDelete()
+                    && !mayFireDeleteTrigger(row.table)
                     && candidates.findChange(row.table, row.key) == null
                     && keptRows.findChange(row.table, row.key) == null) {
                 candidates.putChange(copyChange(row, row.storedImage), Phase.BLOCKED);
@@ -101,6 +103,30 @@ public final class OrphanEvictor {
                     }
                 });
             });
+        }
+    }
+
+    /** Returns whether the table or a descendant has a delete trigger, which may remove the local data of a row that stays in the slice. */
+    private boolean mayFireDeleteTrigger(int tableIndex) throws SQLException {
+        if (triggerFiringTables == null) {
+            BitSet tables = new BitSet();
+            for (BoundTable table : schema.getTables()) {
+                if (dialect.getSchemaStatements()
+                        .hasDeleteTrigger(table.getLocal().name())) {
+                    addWithAncestors(table.getIndex(), tables);
+                }
+            }
+            triggerFiringTables = tables;
+        }
+        return triggerFiringTables.get(tableIndex);
+    }
+
+    private void addWithAncestors(int tableIndex, BitSet tables) {
+        if (!tables.get(tableIndex)) {
+            tables.set(tableIndex);
+            schema.getSchema().foreignKeys().stream()
+                    .filter(key -> key.childTable() == tableIndex)
+                    .forEach(key -> addWithAncestors(key.parentTable(), tables));
         }
     }
 

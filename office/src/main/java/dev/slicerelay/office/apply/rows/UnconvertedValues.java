@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
  */
 public final class UnconvertedValues {
     private final List<ConvertedColumn> columns = new ArrayList<>();
+    private final List<OriginalValues> originals = new ArrayList<>();
 
     /** {@code keyHashes} is sorted, and identifies the rows that had a value before the conversion. */
     private record ConvertedColumn(int tableIndex, int columnIndex, long[] keyHashes) {}
@@ -32,6 +33,11 @@ public final class UnconvertedValues {
     public void addColumn(int tableIndex, int columnIndex, LongStream keyHashes) {
         columns.add(
                 new ConvertedColumn(tableIndex, columnIndex, keyHashes.sorted().toArray()));
+    }
+
+    /** Registers saved values, which {@link #saveEntries} restores. */
+    public void addOriginalValues(OriginalValues values) {
+        originals.add(values);
     }
 
     /** Visits the blocked change of each row that has lost a value. */
@@ -73,6 +79,9 @@ public final class UnconvertedValues {
     public void saveEntries(Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer)
             throws SQLException {
         requestWiderTypes(dialect, schema, pending, writer);
+        for (OriginalValues values : originals) {
+            values.restoreValues(schema);
+        }
         for (ConvertedColumn column : columns) {
             BoundTable table = schema.getTable(column.tableIndex());
             boolean[] hasTable = new boolean[1];
@@ -112,6 +121,10 @@ public final class UnconvertedValues {
                                         table.getTable(),
                                         table.getTable().columns().get(column.columnIndex())));
             }
+        }
+        for (OriginalValues values : originals) {
+            values.findAlteredRows(schema, pending);
+            isRequested[0] |= values.requestWiderType(schema);
         }
         if (isRequested[0]) {
             throw new RejectedWriteException("a row that must stay has a value that its new type cannot hold");

@@ -1,14 +1,21 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.Rounding;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
@@ -20,6 +27,7 @@ final class ReferenceConversion {
     private static final Logger LOG = LoggerFactory.getLogger(ReferenceConversion.class);
 
     private final Dialect dialect;
+    private final SqliteSchemaStatements statements;
     private final LocalCatalog catalog;
     private final UnaryOperator<String> formatValue;
     private final BiPredicate<TableName, String> isReplicated;
@@ -31,43 +39,113 @@ final class ReferenceConversion {
         this.dialect = dialect;
         this.formatValue = formatValue;
         this.isReplicated = isReplicated;
+        statements = new SqliteSchemaStatements(dialect);
         catalog = dialect.readCatalog();
     }
 
-    /** Converts descendants first, while they still equal their parents. */
-    void convertChildren(TableName table, String column) throws SQLException {
+    /** One column of a foreign key. */
+    private record ChildColumn(LocalForeignKey key, String name) {}
+
+    /** See {@link SqliteSchemaStatements#convertReferences}. */
+    Optional<SqlAction> convertReferences(TableName table, Column from, Column to, boolean isConvertible)
+            throws SQLException {
+        List<String> queries = listValueQueries(table, from.name());
+        if (queries.isEmpty()) {
+            return Optional.empty();
+        }
+        String name = SqlText.quoteName(to.name());
+        if (mergesValues(table, from.name())) {
+            // The delivery replaces the values, except those that local rows retain.
+            return Optional.of(() -> retypeWithoutLoss(table, to, name));
+        }
+        String converted = formatValue.apply(to.name());
+        if (tryConversion(table, from.name())) {
+            return !isConvertible && statements.readDefinition(table).isStrict()
+                    ? Optional.of(() -> retypeWithoutLoss(table, to, converted))
+                    : Optional.empty();
+        }
+        return Optional.of(() -> retypeWithoutLoss(
+                table,
+                to,
+                "iif(" + name + " IN (" + String.join(" UNION ", queries) + "), " + name + ", " + converted + ")"));
+    }
+
+    private boolean mergesValues(TableName table, String column) throws SQLException {
+        return dialect.getSession()
+                        .queryLong("SELECT count(DISTINCT " + SqlText.quoteName(column) + ") - count(DISTINCT "
+                                + formatValue.apply(column) + ") FROM " + table.toSql())
+                > 0;
+    }
+
+    /** If the declared type of {@code column} refuses or equates values, it gets that of a double, which has no affinity. */
+    private void retypeWithoutLoss(TableName table, Column column, String expression) throws SQLException {
+        if (dialect.getTransactions().runInSavepoint(() -> statements.retypeColumn(table, column, expression))
+                != null) {
+            statements.retypeColumn(table, column.withKind(ValueKind.DOUBLE, 0), expression);
+        }
+    }
+
+    /** Returns a query for the values of each local column that references {@code column}. */
+    private List<String> listValueQueries(TableName table, String column) {
+        return listChildColumns(table, column).stream()
+                .map(child -> "SELECT +" + SqlText.quoteName(child.name()) + " FROM "
+                        + child.key().child().toSql())
+                .toList();
+    }
+
+    /** Converts the values of all descendants and returns true, or converts none if one would be rounded or is refused. */
+    private boolean tryConversion(TableName table, String column) throws SQLException {
+        SQLException error = dialect.getTransactions().runInSavepoint(() -> convertChildren(table, column));
+        if (error != null) {
+            LOG.warn(
+                    "The values of column {} of table {} that local rows reference are not converted to its new type: {}",
+                    column,
+                    table,
+                    dialect.describeError(error));
+        }
+        return error == null;
+    }
+
+    private List<ChildColumn> listChildColumns(TableName table, String column) {
+        List<ChildColumn> children = new ArrayList<>();
         for (LocalForeignKey key : catalog.getForeignKeysTo(table)) {
             int index = catalog.getTable(table).findIndex(key.parentColumns(), column);
-            if (index < 0) {
-                continue;
+            if (index >= 0 && !isReplicated.test(key.child(), key.childColumns().get(index))) {
+                children.add(new ChildColumn(key, key.childColumns().get(index)));
             }
-            String childColumn = key.childColumns().get(index);
-            if (!isReplicated.test(key.child(), childColumn)
-                    && visitedColumns.add(Map.entry(key.child(), childColumn))) {
-                convertChildren(key.child(), childColumn);
-                convertColumn(key, childColumn, column);
+        }
+        return children;
+    }
+
+    /** Converts descendants first, while they still equal their parents. */
+    private void convertChildren(TableName table, String column) throws SQLException {
+        for (ChildColumn child : listChildColumns(table, column)) {
+            if (visitedColumns.add(Map.entry(child.key().child(), child.name()))) {
+                convertChildren(child.key().child(), child.name());
+                convertColumn(child.key(), child.name(), column);
             }
         }
     }
 
     private void convertColumn(LocalForeignKey key, String childColumn, String parentColumn) throws SQLException {
         String parentRow = " FROM " + key.parent().toSql() + " p WHERE " + key.formatJoin("c");
+        String converted = "(SELECT " + formatValue.apply(parentColumn) + parentRow + ")";
+        String condition = " WHERE EXISTS (SELECT 1" + parentRow + ")";
+        String name = SqlText.quoteName(childColumn);
+        dialect.getSession()
+                .scanRows(
+                        "SELECT c." + name + ", " + converted + " FROM "
+                                + key.child().toSql() + " c" + condition,
+                        result -> {
+                            if (Rounding.isRounded(result.getObject(1), result.getObject(2))) {
+                                throw new RejectedWriteException("a value of column " + childColumn + " of table "
+                                        + key.child() + " would be rounded");
+                            }
+                        });
         SqlAction update = () -> dialect.getSession()
-                .executeSql("UPDATE OR ABORT " + key.child().toSql() + " AS c SET " + SqlText.quoteName(childColumn)
-                        + " = (SELECT " + formatValue.apply(parentColumn) + parentRow + ") WHERE EXISTS (SELECT 1"
-                        + parentRow + ")");
-        SqliteSchemaStatements statements = new SqliteSchemaStatements(dialect);
-        SQLException error = dialect.getTransactions()
-                .runInSavepoint(() -> statements.runWithoutTriggers(
-                        key.child(), () -> statements.runWithPragma("ignore_check_constraints", update)));
-        if (error == null) {
-            new FullTextContent(dialect).rebuildIndexes(key.child(), childColumn);
-        } else {
-            LOG.warn(
-                    "Column {} of table {} cannot follow the new type of the column that it references: {}",
-                    childColumn,
-                    key.child(),
-                    dialect.describeError(error));
-        }
+                .executeSql(
+                        "UPDATE OR ABORT " + key.child().toSql() + " AS c SET " + name + " = " + converted + condition);
+        statements.runWithoutTriggers(key.child(), () -> statements.runWithPragma("ignore_check_constraints", update));
+        new FullTextContent(dialect).rebuildIndexes(key.child(), childColumn);
     }
 }

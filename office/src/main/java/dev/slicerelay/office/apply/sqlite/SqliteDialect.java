@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
@@ -102,6 +103,17 @@ final class SqliteDialect implements Dialect {
     @Override
     public List<Warning> pollStorageWarnings() throws SQLException {
         return getLog().checkpointer().pollWarnings();
+    }
+
+    @Override
+    public void checkTableStorage(TableName table, BooleanSupplier isCancelled) throws SQLException {
+        IntegrityCheck.checkTable(session, table, isCancelled);
+    }
+
+    @Override
+    public void checkWritableStorage() throws SQLException {
+        // A CHECK constraint may need a function of the application.
+        rowStatements.runWithoutChecks(() -> IntegrityCheck.checkFreePages(session));
     }
 
     @Override

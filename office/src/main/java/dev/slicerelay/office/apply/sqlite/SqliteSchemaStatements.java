@@ -206,14 +206,64 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public void convertReferences(
+    public Optional<SqlAction> convertReferences(
             TableName table, Column from, Column to, boolean isConvertible, BiPredicate<TableName, String> isReplicated)
             throws SQLException {
         UnaryOperator<String> formatValue = name -> isConvertible
                 ? formatConversion(name, to)
                 : SqliteConversions.formatConversion(
                         from, new Column(to.id(), name, to.kind(), to.scale(), to.sqlType(), false));
-        new ReferenceConversion(dialect, formatValue, isReplicated).convertChildren(table, from.name());
+        return new ReferenceConversion(dialect, formatValue, isReplicated)
+                .convertReferences(table, from, to, isConvertible);
+    }
+
+    @Override
+    public void createScratchTable(String sqlName, String query) throws SQLException {
+        PlaceholderCollations.runWithCollations(
+                session, () -> session.executeSql("CREATE TEMP TABLE " + sqlName + " AS " + query));
+    }
+
+    /** Gives a column of a STRICT table the type ANY if it refuses a value. Its stored records stay valid. */
+    @Override
+    public void runRestoringUpdate(TableName table, String columnName, SqlAction update) throws SQLException {
+        SqlAction restore = () -> runWithoutTriggers(table, () -> runWithPragma("ignore_check_constraints", update));
+        SqliteTableDefinition definition = readDefinition(table);
+        if (!definition.isStrict()) {
+            restore.run();
+        } else if (dialect.getTransactions().runInSavepoint(restore) != null) {
+            definition.setColumnType(columnName, "ANY");
+            writeDefinitions(Map.of(table, definition));
+            restore.run();
+        }
+        new FullTextContent(dialect).rebuildIndexes(table, columnName);
+    }
+
+    @Override
+    public boolean hasDeleteTrigger(TableName table) throws SQLException {
+        return session.queryList(
+                        "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
+                        result -> "DELETE"
+                                .equals(SqliteTableDefinition.findFirstKeyword(
+                                        result.getString(1), List.of("DELETE", "INSERT", "UPDATE"))),
+                        table.name())
+                .contains(true);
+    }
+
+    @Override
+    public List<SqlAction> listRedirections(TableName table, String temporaryName, String targetName) {
+        SqlAction redirectObjects = () -> {
+            editSchema(() -> session.executeUpdate(
+                    "UPDATE sqlite_schema SET sql = replace(sql, ?, ?) WHERE type IN ('view', 'trigger')",
+                    SqlText.quoteName(temporaryName),
+                    SqlText.quoteName(targetName)));
+            new FullTextContent(dialect).rebuildIndexes(table, targetName);
+        };
+        return List.of(redirectObjects, () -> {
+            SqliteTableDefinition definition = readDefinition(table);
+            if (definition.redirectGeneratedColumns(temporaryName, targetName)) {
+                rebuildTable(table, definition, SqlText::quoteName);
+            }
+        });
     }
 
     @Override
@@ -441,7 +491,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         // SQLite allows DDL while deferred checks are outstanding.
     }
 
-    private SqliteTableDefinition readDefinition(TableName table) throws SQLException {
+    SqliteTableDefinition readDefinition(TableName table) throws SQLException {
         return session.queryList(
                         "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE",
                         result -> new SqliteTableDefinition(result.getString(1)),

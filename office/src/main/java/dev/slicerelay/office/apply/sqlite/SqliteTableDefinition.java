@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.sqlite;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -206,6 +207,27 @@ public final class SqliteTableDefinition {
             tokens.remove(1);
         }
         tokens.add(1, " " + adaptType(type) + " ");
+    }
+
+    boolean isStrict() {
+        return strict;
+    }
+
+    /** Makes generated columns read {@code targetName} instead of {@code columnName}, which must be quoted. Returns whether any did. */
+    boolean redirectGeneratedColumns(String columnName, String targetName) {
+        String quotedName = SqlText.quoteName(columnName);
+        List<List<String>> columns = elements.stream()
+                .filter(tokens -> !hasName(tokens, columnName)
+                        && Collections.indexOfSubList(
+                                        tokens.stream()
+                                                .map(SqliteTableDefinition::toKeyword)
+                                                .toList(),
+                                        List.of("AS", "("))
+                                > 0
+                        && String.join("", tokens).contains(quotedName))
+                .toList();
+        columns.forEach(tokens -> tokens.replaceAll(token -> token.replace(quotedName, SqlText.quoteName(targetName))));
+        return !columns.isEmpty();
     }
 
     /** Returns {@code type}, or ANY if this is a STRICT table that does not allow it. */

@@ -11,6 +11,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +43,9 @@ class BlockingCheckpointTest {
 
                 assertThat(checkpoint.get()).containsExactly("0|0|0");
                 assertThat(office.queryRows("SELECT id FROM item")).containsExactly("1", "2", "3");
-                assertThatThrownBy(() -> snapshot.scanTable(0, _ -> {})).hasMessageContaining("closed");
+                assertThatThrownBy(() -> snapshot.scanTable(0, _ -> {}))
+                        .isInstanceOf(CancellationException.class)
+                        .hasMessageContaining("closed");
             }
         }
     }

@@ -1,19 +1,15 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.Polling;
-import dev.slicerelay.testkit.PostgresServer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -193,40 +189,45 @@ class ColumnDependentsTest extends OfficeTestBase {
     }
 
     @Test
-    void retainedRowIsNotRoundedWhenTheSourceScalesItsColumn() throws SQLException {
-        migrateTable("item: id integer; cost numeric(10,2)", "item|1|19.99", "item|2|19.99");
-        office.executeSql("CREATE TABLE note (id integer REFERENCES item)", "INSERT INTO note VALUES (2)");
-        office.deliverChanges("-item|2");
+    void generatedColumnViewAndTriggerFollowAReplacedReference() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "kind: id integer", "item: id integer; size integer; new_size bigint > kind.id"));
+        office.reconcileRows("kind|3", "kind|7", "item|1|1|3", "item|2|2|3");
+        String trigger = "CREATE TRIGGER log_size AFTER UPDATE OF size ON item FOR EACH ROW ";
+        String body = "INSERT INTO log VALUES (new.size);";
+        office.executeSql(
+                "ALTER TABLE item ADD twice bigint GENERATED ALWAYS AS (size * 2)"
+                        + (engine == Engine.SQLITE ? "" : " STORED"),
+                "CREATE VIEW sizes AS SELECT id, size FROM item",
+                "CREATE TABLE log (size integer)",
+                engine == Engine.SQLITE
+                        ? trigger + "BEGIN " + body + " END"
+                        : "CREATE FUNCTION log_size() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + body
+                                + " RETURN NULL; END $$; " + trigger + "EXECUTE FUNCTION log_size()");
 
-        migrateTable("item: id integer; cost integer", "item|1|1999");
+        office.setSchema(TestSchemas.parseSchema("kind: id integer", "item: id integer; size#3 bigint > kind.id"));
+        office.reconcileRows("kind|3", "kind|7", "item|1|3", "item|2|3");
+        office.deliverChanges("~item|1|7");
 
-        String cost = office.queryRows("SELECT cost FROM item WHERE id = 2").getFirst();
-        KnownIssue.expectFailure(
-                "A retained row is converted by a plain cast, not by the migration's USING expression",
-                () -> assertThat(cost).isIn("19.99", "1999"));
+        assertThat(office.queryRows("SELECT size, twice FROM item ORDER BY id")).containsExactly("7|14", "3|6");
+        assertThat(office.queryRows("SELECT size FROM sizes ORDER BY id")).containsExactly("7", "3");
+        assertThat(office.queryRows("SELECT * FROM log")).containsExactly("7");
     }
 
     @Test
-    void forcedRowSecurityThatAllowsEveryRowStopsNoDelivery() throws SQLException {
-        assumeTrue(engine == Engine.POSTGRES, "SQLite has no row security");
-        String role = "role_" + UUID.randomUUID().toString().substring(0, 8);
-        office.executeSql("CREATE ROLE " + role + " LOGIN", "CREATE DATABASE " + role + " OWNER " + role);
-        try (TestOffice restricted = new TestOffice(
-                engine, PostgresServer.getShared().getDatabase(role, role).jdbcUrl())) {
-            restricted.setSchema(TestSchemas.parseSchema("item: id integer"));
-            restricted.reconcileRows("item|1", "item|2");
-            restricted.executeSql(
-                    "ALTER TABLE item ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
-                    "CREATE POLICY all_rows ON item USING (true)");
+    void generatedColumnFollowsAReplacementThatTheOldTypeCannotHold() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "no generated column prevents a change of type in SQLite");
+        migrateTable("item: id integer; size integer; new_size bigint", "item|1|1|5000000000");
+        office.executeSql(
+                "ALTER TABLE item ADD twice bigint GENERATED ALWAYS AS (size * 2) STORED CHECK (twice > 0)",
+                "CREATE INDEX by_twice ON item (twice)",
+                "CREATE VIEW doubles AS SELECT twice FROM item");
 
-            Throwable error = catchThrowable(() -> restricted.deliverChanges("-item|1"));
-            office.executeSql("ALTER ROLE " + role + " BYPASSRLS");
-            restricted.reconcileRows("item|2");
+        migrateTable("item: id integer; size#3 bigint", "item|1|5000000000");
+        office.deliverChanges("+item|2|-1");
 
-            KnownIssue.expectFailure(
-                    "Forced row security on a replicated table stops an office",
-                    () -> assertThat(error).isNull());
-        }
+        assertThat(office.queryRows("SELECT twice, to_regclass('by_twice') FROM doubles"))
+                .containsExactly("10000000000|by_twice");
     }
 
     private void createFullTextIndex() throws SQLException {

@@ -37,6 +37,9 @@ class ColumnMigrationTest extends OfficeTestBase {
             "timestamp without time zone|2024-02-29 10:00:00.000001|timestamp with time zone|2024-02-29 10:00:00.000001+00",
             "timestamp with time zone|2024-02-29 10:00:00.5+00|text|2024-02-29 10:00:00.5+00");
 
+    /** The indexes of the {@link #CONVERSIONS} that only a delivered value can confirm. */
+    private static final List<Integer> ROUNDING_CONVERSIONS = List.of(0, 3, 10, 15, 16);
+
     @Test
     void convertsValuesOfParkedHeldAndRetainedRows() throws SQLException {
         String prefix = "item: id integer; parent_id integer > item.id";
@@ -45,6 +48,8 @@ class ColumnMigrationTest extends OfficeTestBase {
         office.reconcileRows("item|1|null" + previous, "item|2|null" + previous, "item|3|null" + previous);
         office.addRefusal("item", "UPDATE", "old.id = 1");
         addNote(3);
+        String[] originals =
+                office.queryRows("SELECT * FROM item WHERE id = 3").getFirst().split("\\|", -1);
 
         selectSchema(prefix + formatColumns(2));
         String values = formatValues(3);
@@ -54,8 +59,13 @@ class ColumnMigrationTest extends OfficeTestBase {
                 .containsExactlyInAnyOrder("PARKED item|1", "HELD item|2", "RETAINED item|3");
         String delivered =
                 office.queryRows("SELECT * FROM item WHERE id = 4").getFirst().substring(1);
-        assertThat(office.queryRows("SELECT * FROM item WHERE id < 4 ORDER BY id"))
-                .containsExactly("1" + delivered, "2" + delivered, "3" + delivered);
+        assertThat(office.queryRows("SELECT * FROM item WHERE id < 3 ORDER BY id"))
+                .containsExactly("1" + delivered, "2" + delivered);
+        String[] expected = ("3" + delivered).split("\\|", -1);
+        for (int index : ROUNDING_CONVERSIONS) {
+            expected[2 + index] = originals[2 + index];
+        }
+        assertThat(office.queryRows("SELECT * FROM item WHERE id = 3")).containsExactly(String.join("|", expected));
     }
 
     @Test

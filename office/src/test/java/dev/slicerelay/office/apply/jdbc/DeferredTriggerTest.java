@@ -2,8 +2,10 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +105,21 @@ class DeferredTriggerTest {
         office.retryExceptions();
 
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED invoice|-30", "PARKED invoice|7");
+    }
+
+    @Test
+    void appliesValidRowsBesideHundredsOfInvalidOnes() throws SQLException {
+        addConstraint("INSERT ON invoice", "EXISTS (SELECT FROM invoice WHERE id = -new.id)");
+
+        office.deliverChanges(IntStream.concat(IntStream.rangeClosed(1, 300), IntStream.of(-150))
+                .mapToObj(id -> "+invoice|" + id)
+                .toList());
+        office.retryExceptions();
+
+        List<String> ids = office.queryRows("SELECT id FROM invoice ORDER BY id");
+        KnownIssue.expectFailure(
+                "Very large groups of rows stay parked or retained",
+                () -> assertThat(ids).containsExactly("-150", "150"));
     }
 
     private void addConstraint(String event, String condition) throws SQLException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,5 +66,70 @@ class InheritanceChildTest {
         assertThat(office.queryRows("SELECT id, " + column + ", shelf FROM local_item ORDER BY id"))
                 .containsExactly("1|a|child", "2|b|child", "3|c|child");
         assertThat(office.queryRows("SELECT count(*) FROM pg_inherits")).containsExactly(parentCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3.00,3,1", "2.50,2.50,0"})
+    void followsADeferredTypeUnlessThatRoundsItsValue(String value, String expectedValue, String parentCount)
+            throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id integer; name text; cost numeric(10,2)"));
+        office.reconcileRows("item|1|1|1.00");
+        office.executeSql(
+                "UPDATE local_item SET cost = " + value,
+                "CREATE FUNCTION get_cost() RETURNS numeric BEGIN ATOMIC SELECT max(cost) FROM ONLY item; END");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; name text; cost numeric(10,0)"));
+        office.reconcileRows("item|1|1|null");
+
+        assertThat(office.queryRows("SELECT cost FROM item WHERE id = 3")).containsExactly(value);
+        office.executeSql("DROP FUNCTION get_cost");
+        office.restartOffice();
+        office.getDatabase().storeFreshness(Instant.now());
+        assertThat(office.getDatabase().getReport().warnings()).isEmpty();
+        assertThat(office.queryRows("SELECT DISTINCT cost FROM local_item")).containsExactly(expectedValue);
+        assertThat(office.queryRows("SELECT count(*) FROM pg_inherits")).containsExactly(parentCount);
+    }
+
+    @Test
+    void keepsItsValuesWhenTheParentCopiesAReplacingColumn() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id integer; name text; title text"));
+        office.reconcileRows("item|1|1|x");
+        office.executeSql("ALTER TABLE item ADD label text GENERATED ALWAYS AS (upper(name)) STORED");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; name#3 text"));
+        office.reconcileRows("item|1|x");
+
+        assertThat(office.queryRows("SELECT name, label FROM item"))
+                .containsExactlyInAnyOrder("x|X", "a|A", "b|B", "c|C");
+    }
+
+    @Test
+    void keepsAParentWithoutLocalColumnsThatIsNoLongerReplicated() throws SQLException {
+        office.deliverChanges("+part|1|1");
+        office.executeSql("CREATE TABLE local_part () INHERITS (part)", "INSERT INTO local_part VALUES (7, 1)");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; name text"));
+        office.reconcileRows("item|1|1");
+
+        assertThat(office.queryRows("SELECT * FROM part")).containsExactly("7|1");
+    }
+
+    @Test
+    void replicatedChildIsMigratedOnce() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE parent (id integer PRIMARY KEY, a integer, b integer)",
+                "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent)",
+                "CREATE TABLE local_child () INHERITS (parent)",
+                "INSERT INTO local_child VALUES (3, 30, 300)");
+        String columns = ": id integer; a integer; b integer";
+        office.setSchema(TestSchemas.parseSchema("parent#5" + columns, "child#6" + columns));
+        office.reconcileRows("parent|1|10|100", "child|2|20|200");
+
+        columns = ": id integer; b numeric(10,2); a integer";
+        office.setSchema(TestSchemas.parseSchema("parent#5" + columns, "child#6" + columns));
+        office.reconcileRows("parent|1|10.00|100", "child|2|20.00|200");
+
+        assertThat(office.queryRows("SELECT a, b FROM parent ORDER BY id"))
+                .containsExactly("100|10.00", "200|20.00", "300|30.00");
     }
 }

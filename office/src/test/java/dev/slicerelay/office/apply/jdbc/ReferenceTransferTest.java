@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,21 @@ class ReferenceTransferTest extends OfficeTestBase {
         createTables(CASCADE);
         assertReconciles("team|1|10", "team|2|20");
         assertReconciles("team|1|20", "team|2|10", "staff|1|10");
+    }
+
+    @Test
+    void swapsValuesThatAreTheKeyOfAChildWithALocalColumn() throws SQLException {
+        createTables(CASCADE);
+        assertReconciles("team|1|10", "team|2|20", "budget|10|5");
+        office.executeSql("ALTER TABLE budget ADD shelf text", "UPDATE budget SET shelf = 'a'");
+
+        office.deliverChanges("~team|1|20", "~team|2|10");
+        office.retryExceptions();
+
+        assertThat(office.queryRows("SELECT * FROM budget")).containsExactly("10|5|a");
+        KnownIssue.expectFailure(
+                "A swap of referenced values stays retained",
+                () -> assertThat(office.listExceptions()).isEmpty());
     }
 
     @Test

@@ -1,6 +1,7 @@
 -- A version that changes with the columns, unique indexes, constraints, triggers, rules, partitions and inheritance children of the
--- replicated tables, and with the name, columns and readability of each table at the other end of their foreign keys; and whether any
--- constraint is deferred only on request. Parameters: the namespaces and names of the tables that may still lack _slicerelay_notify.
+-- replicated tables, and with the name, columns and readability of each table at the other end of their foreign keys; whether any
+-- constraint is deferred only on request; and whether row security needs a check.
+-- Parameters: the namespaces and names of the tables that may still lack _slicerelay_notify.
 WITH RECURSIVE replicated(id) AS (
     SELECT tgrelid FROM pg_trigger WHERE tgname = '_slicerelay_notify'
     UNION
@@ -34,4 +35,5 @@ SELECT (SELECT coalesce(sum(coalesce(pg_relation_filenode(id)::bigint, 0)
         FROM pg_constraint
         WHERE oid >= 16384 AND (contype IN ('f', 'p') OR condeferrable) AND (conrelid IN (TABLE tree) OR confrelid IN (TABLE tree))),
     EXISTS (SELECT FROM pg_constraint
-        WHERE oid >= 16384 AND condeferrable AND NOT condeferred AND NOT pg_is_other_temp_schema(connamespace))
+        WHERE oid >= 16384 AND condeferrable AND NOT condeferred AND NOT pg_is_other_temp_schema(connamespace)),
+    current_setting('row_security')::boolean OR EXISTS (SELECT FROM replicated WHERE row_security_active(id))

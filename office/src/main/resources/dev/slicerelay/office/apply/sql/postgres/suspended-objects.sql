@@ -5,3 +5,7 @@ SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname),
 FROM pg_constraint
 WHERE (conrelid IN (TABLE tree) OR confrelid IN (TABLE tree))
     AND conparentid = 0 AND coninhcount = 0 AND (contype = 'f' OR NOT convalidated)
+-- COPY FROM does not support row security.
+UNION ALL
+SELECT format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', id), format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', id)
+FROM tree JOIN pg_class ON oid = id WHERE relforcerowsecurity

@@ -1,0 +1,15 @@
+# An office spread or overlooked the damage of its SQLite file
+
+**Found by** an independent tester of local data (a model).
+
+**Symptom.** A free list named a page of a local table. The page merge declined, and its SQL fallback overwrote that page's rows. With a
+zeroed index page, or a flipped bit in one, `verify` said exact.
+
+**Cause.** SQLite allocates a free page without checking it. A comparison read only the table's own b-tree.
+
+**Fix.** An audit runs `integrity_check` on each replicated table. The writer runs `quick_check` if the file has changed while the office
+was stopped, or a merge has found it invalid, and delivers nothing while a page has two owners. A check before each delivery would read the
+whole file each time, so damage to the free list that arises later can still go unnoticed, as it does for any SQLite writer. A table whose
+index needs a function or collation of the application is not checked.
+
+**Test.** `DamagedFileTest`.

@@ -1,0 +1,104 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.Schema;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An office neither calls a damaged SQLite file exact, nor spreads its damage. */
+class DamagedFileTest {
+    private static final Schema SCHEMA = TestSchemas.parseSchema("item: id integer; name text");
+    private static final int FIRST_TRUNK_OFFSET = 32;
+    private static final int FIRST_LEAF_OFFSET = 8;
+
+    private TestOffice office;
+    private int pageSize;
+
+    @BeforeEach
+    void openOffice(@TempDir Path directory) throws SQLException {
+        office = new TestOffice(TestOffice.Engine.SQLITE, directory);
+        office.setSchema(SCHEMA);
+        office.deliverChanges("+item|1|apple");
+        office.executeSql(
+                "CREATE INDEX by_name ON item (name)",
+                "CREATE TABLE receipt AS SELECT 'local' AS body",
+                "CREATE TABLE padding AS SELECT zeroblob(20000)",
+                "DROP TABLE padding");
+        pageSize = queryInt("PRAGMA page_size");
+    }
+
+    @AfterEach
+    void closeOffice() throws SQLException {
+        office.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void comparisonFailsOnADamagedIndex(boolean isZeroed) throws Exception {
+        int end = findRootPage("by_name") * pageSize;
+        editFile(file -> Arrays.fill(file.array(), end - (isZeroed ? pageSize : 1), end, (byte) 0));
+
+        assertThatThrownBy(() -> office.computeDifference(List.of("item|1|apple")))
+                .hasMessageContaining("table item")
+                .hasMessageContaining("damaged");
+    }
+
+    @Test
+    void comparisonAcceptsARowThatViolatesALocalCheck() throws SQLException {
+        office.executeSql(
+                "ALTER TABLE item ADD size CHECK (size > 0)",
+                "PRAGMA ignore_check_constraints = ON",
+                "UPDATE item SET size = 0");
+
+        assertThat(office.computeDifference(List.of("item|1|apple"))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliveryOverwritesNoPageThatIsBothFreeAndInUse(boolean isLarge) throws Exception {
+        int page = findRootPage("receipt");
+        editFile(file -> file.putInt((file.getInt(FIRST_TRUNK_OFFSET) - 1) * pageSize + FIRST_LEAF_OFFSET, page));
+        office.setLargeDeliveries(isLarge);
+        String change = "+item|2|" + "x".repeat(40_000);
+
+        assertThatThrownBy(() -> office.deliverChanges(change)).hasMessageContaining("damaged");
+
+        office.executeSql("VACUUM");
+        office.deliverChanges(change);
+        assertThat(office.queryRows("SELECT body FROM receipt, item WHERE id = 2"))
+                .containsExactly("local");
+    }
+
+    private void editFile(Consumer<ByteBuffer> edit) throws Exception {
+        office.getDatabase().close();
+        office.executeSql("PRAGMA wal_checkpoint(TRUNCATE)");
+        office.close();
+        Path path = Path.of(office.getTarget());
+        byte[] bytes = Files.readAllBytes(path);
+        edit.accept(ByteBuffer.wrap(bytes));
+        Files.write(path, bytes);
+        office = new TestOffice(TestOffice.Engine.SQLITE, office.getTarget());
+        office.setSchema(SCHEMA);
+    }
+
+    private int findRootPage(String name) throws SQLException {
+        return queryInt("SELECT rootpage FROM sqlite_schema WHERE name = '" + name + "'");
+    }
+
+    private int queryInt(String sql) throws SQLException {
+        return Integer.parseInt(office.queryRows(sql).getFirst());
+    }
+}

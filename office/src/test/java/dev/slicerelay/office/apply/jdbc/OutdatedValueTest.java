@@ -1,0 +1,181 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import dev.slicerelay.testkit.KnownIssue;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change of type neither alters the values of parked, held and retained rows, nor damages the local rows around them. */
+class OutdatedValueTest extends OfficeTestBase {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            numeric(10,2)               | 19.99               | integer                | 1999       | 19.99
+            double precision            | 0.1234567890123456  | numeric(10,2)          | 12.35      | 0.123456789012345[56]9?
+            numeric                     | 1.005               | numeric(10,2)          | 1.01       | 1.005
+            text                        | 19.99               | bigint                 | 1999       | 19.99
+            integer                     | 5                   | boolean                | f          | 5
+            timestamp without time zone | 2024-02-29 23:30:00 | date                   | 2024-02-29 | 2024-02-29.23:30:00.*
+            timestamp with time zone    | 2024-02-29 23:30:00+00 | date                | 2024-03-01 | 2024-02-29.23:30:00.*
+            timestamp without time zone | 2024-02-29 23:30:00 | time without time zone | 23:30:00   | 2024-02-29.23:30:00.*
+            """)
+    void retainedRowKeepsAValueThatTheNewTypeWouldRound(
+            String oldType, String oldValue, String newType, String newValue, String expectedPattern)
+            throws SQLException {
+        migrateTable("item: id integer; cost " + oldType, "item|1|" + oldValue, "item|2|" + oldValue);
+        addNote();
+        office.deliverChanges("-item|2");
+
+        migrateTable("item: id bigint; price " + newType, "item|1|" + newValue);
+        office.restartOffice();
+        office.getDatabase().storeFreshness(Instant.now());
+        office.deliverChanges("+item|3|" + newValue);
+
+        assertThat(office.queryRows("SELECT price FROM item WHERE id = 2").getFirst())
+                .matches(expectedPattern);
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        office.getDatabase().storeFreshness(Instant.now());
+        assertThat(office.reconcileRows("item|1|" + newValue, "item|3|" + newValue))
+                .isZero();
+        if (engine == Engine.POSTGRES) {
+            assertThat(office.queryRows(
+                            "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attname = 'price'"))
+                    .containsExactly(newType);
+        }
+    }
+
+    @Test
+    void parkedRowOfAnOwnTableIsRoundedOnlyToItsDeliveredValue() throws SQLException {
+        office.executeSql("CREATE TABLE item (id integer PRIMARY KEY, cost "
+                + (engine == Engine.SQLITE ? "real) STRICT" : "numeric(10,2))"));
+        migrateTable("item: id integer; cost numeric(10,2)", "item|1|19.99", "item|2|19.99", "item|3|19.99");
+        office.executeSql("ALTER TABLE item ADD checked integer CHECK (cost < 100)");
+        office.addRefusal("item", "UPDATE", "old.id = 2");
+
+        migrateTable("item: id integer; cost integer; size integer", "item|1|1999|1", "item|2|20|1", "item|3|19|1");
+
+        assertThat(office.queryRows("SELECT cost FROM item ORDER BY id")).containsExactly("19.99", "20", "19");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|1", "PARKED item|2");
+    }
+
+    @Test
+    void retainedRowKeepsItsValueWhenOthersCollideInALocalIndex() throws SQLException {
+        migrateTable("item: id integer; cost numeric(10,2)", "item|1|0.10", "item|2|7.00", "item|3|0.20");
+        addNote();
+        office.executeSql("CREATE UNIQUE INDEX local_cost ON item (cost)");
+
+        migrateTable("item: id integer; cost integer", "item|1|10", "item|3|20");
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE cost = 7")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"item", "part"})
+    void parkedRowWithoutAnEquivalentFiresNoDeleteTrigger(String table) throws SQLException {
+        String part = "part: id integer; item_id integer > item.id";
+        if (engine == Engine.SQLITE) {
+            office.executeSql("CREATE TABLE item (id integer PRIMARY KEY, size text) STRICT");
+        }
+        office.setSchema(TestSchemas.parseSchema("item: id integer; size text", part));
+        office.reconcileRows("item|1|large", "part|1|1");
+        office.executeSql("CREATE TABLE note AS SELECT id FROM item");
+        String body = "DELETE FROM note WHERE id = old.id;";
+        String trigger = "CREATE TRIGGER cleanup AFTER DELETE ON " + table + " FOR EACH ROW ";
+        office.executeSql(
+                engine == Engine.SQLITE
+                        ? trigger + "BEGIN " + body + " END"
+                        : "CREATE FUNCTION delete_notes() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + body
+                                + " RETURN NULL; END $$; " + trigger + "EXECUTE FUNCTION delete_notes()");
+        office.addRefusal("item", "UPDATE", "true");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; size integer", part));
+        office.reconcileRows("item|1|50", "part|1|1");
+
+        assertThat(office.queryRows("SELECT size FROM item, part, note")).containsExactly("large");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NO ACTION", "SET NULL"})
+    void deferredTypeRequestsAnAuditIfItsValuesCannotBeConverted(String action) throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite defers no type");
+        String prefix = "00000000-0000-0000-0000-00000000000";
+        migrateTable("item: id integer; code text unique", "item|1|" + prefix + "A", "item|2|" + prefix + "B");
+        office.executeSql(
+                "CREATE TABLE note (code text REFERENCES item (code) ON UPDATE " + action + ")",
+                "INSERT INTO note SELECT code FROM item WHERE id = 1");
+        List<String> rows = List.of("item|1|" + prefix + "a", "item|2|" + prefix + "b");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; code uuid unique"));
+        office.deliverChunks(office.computeDifference(rows));
+
+        assertThat(office.queryRows("SELECT id FROM item JOIN note USING (code)"))
+                .containsExactly("1");
+        assertThat(office.getDatabase().getReport().auditRequested()).isTrue();
+        office.reconcileRows(rows.toArray(String[]::new));
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (code numeric UNIQUE REFERENCES item (code)) | numeric(10,2) | 0.10 | 0.20 | integer | 10    | 20
+            (code numeric REFERENCES item (code))        | numeric(10,2) | 1.10 | 2.20 | integer | 110   | 220
+            (code text REFERENCES item (code))           | text          | A7   | A8   | integer | 7     | 8
+            (code text REFERENCES item (code))           | text          | 01   | 001  | integer | 2     | 3
+            (code text REFERENCES item (code)) STRICT    | text          | a    | b    | bytea   | \\x61 | \\x62
+            """)
+    void localRowsKeepTheirValuesAndParentsIfTheyCannotBeConverted(ArgumentsAccessor values) throws SQLException {
+        migrateTable(
+                "item: id integer; code " + values.get(1) + " unique",
+                "item|1|" + values.get(2),
+                "item|2|" + values.get(3));
+        String definition = "CREATE TABLE note " + values.get(0);
+        office.executeSql(
+                engine == Engine.SQLITE ? definition : definition.replace("STRICT", ""),
+                "INSERT INTO note SELECT code FROM item");
+        String query = "SELECT id, note.code FROM item JOIN note USING (code) ORDER BY id";
+        List<String> expected = office.queryRows(query);
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; code " + values.get(4) + " unique"));
+        office.deliverChunks(office.computeDifference(List.of("item|1|" + values.get(5), "item|2|" + values.get(6))));
+        office.deliverChanges("-item|1");
+
+        assertThat(office.queryRows(query)).hasSize(2).isEqualTo(expected);
+        assertThat(office.listExceptions()).contains("RETAINED item|1");
+    }
+
+    @Test
+    void retainedRowKeepsAReferenceThatTheNewTypeWouldRound() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "tax: id integer; rate numeric(10,2) unique", "item: id integer; rate numeric(10,2) > tax.rate"));
+        office.reconcileRows("tax|1|7.25", "item|2|7.25");
+        addNote();
+
+        office.setSchema(TestSchemas.parseSchema(
+                "tax: id integer; rate integer unique", "item: id integer; rate integer > tax.rate"));
+        office.reconcileRows("tax|1|725");
+
+        String rate = office.queryRows("SELECT rate FROM item").getFirst();
+        KnownIssue.expectFailure(
+                "A retained key or reference is rounded", () -> assertThat(rate).isIn("7.25", "725"));
+    }
+
+    private void addNote() throws SQLException {
+        office.executeSql("CREATE TABLE note (id integer REFERENCES item)", "INSERT INTO note VALUES (2)");
+    }
+
+    private void migrateTable(String table, String... rows) {
+        office.setSchema(TestSchemas.parseSchema(table));
+        office.reconcileRows(rows);
+    }
+}
