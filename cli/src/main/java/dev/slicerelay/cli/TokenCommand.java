@@ -5,6 +5,7 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Token;
+import dev.slicerelay.rules.RenumberedOfficesException;
 import dev.slicerelay.security.SecuritySettings;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
@@ -228,8 +229,7 @@ final class TokenCommand {
         int runCommand(Source source) throws SQLException {
             TokenStore store = new TokenStore(source);
             int tokenCount = selection.officeId == null
-                    ? store.reinstateAllTokens(
-                            Installation.readDefinition(source).getOfficesTable())
+                    ? reinstateAllTokens(source, store)
                     : store.reinstateOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
             printResult(
                     Map.of("tokenCount", tokenCount),
@@ -237,6 +237,14 @@ final class TokenCommand {
                             ? "Reinstated " + Formats.formatCount(tokenCount, "token") + "."
                             : "No suspended token matches; 'slicerelay token list' shows their states.");
             return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+
+        private static int reinstateAllTokens(Source source, TokenStore store) throws SQLException {
+            try {
+                return store.reinstateAllTokens(Installation.readDefinition(source).getOfficesTable());
+            } catch (RenumberedOfficesException e) {
+                return store.reinstateOfficeTokens(e.getOfficeIds().toArray(String[]::new));
+            }
         }
     }
 

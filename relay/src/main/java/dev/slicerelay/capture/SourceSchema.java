@@ -33,7 +33,8 @@ final class SourceSchema {
             "create-trigger-change-functions.sql",
             "create-horizon-functions.sql",
             "create-copy-functions.sql",
-            "create-office-tracking.sql");
+            "create-office-tracking.sql",
+            "create-office-record-functions.sql");
 
     private SourceSchema() {}
 

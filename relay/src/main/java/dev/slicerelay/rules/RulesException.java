@@ -3,7 +3,7 @@ package dev.slicerelay.rules;
 import dev.slicerelay.model.ConfigurationException;
 
 /** A rules file that is malformed or does not fit the source's catalog. */
-final class RulesException extends ConfigurationException {
+sealed class RulesException extends ConfigurationException permits RenumberedOfficesException {
     private final int line;
 
     RulesException(int line, String message) {

@@ -123,9 +123,9 @@ public final class TokenStore {
         }
     }
 
-    /** Ends the suspension of an office's tokens, and returns their number. */
-    public int reinstateOfficeTokens(String officeId) throws SQLException {
-        return security.executeUpdate(REINSTATE_TOKENS, (Object) new String[] {officeId});
+    /** Ends the suspension of the tokens of {@code officeIds}, and returns their number. */
+    public int reinstateOfficeTokens(String... officeIds) throws SQLException {
+        return security.executeUpdate(REINSTATE_TOKENS, (Object) officeIds);
     }
 
     /** As {@link #reinstateOfficeTokens}, for each row of {@code offices}. */

@@ -11,15 +11,21 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_table (
     loaded_horizon bigint NOT NULL,
     tracked_horizon bigint NOT NULL
 );
+-- default_column_ids: the columns in which an INSERT can generate a number, a date or a uuid.
+ALTER TABLE slicerelay.office_table ADD COLUMN IF NOT EXISTS key_version text NOT NULL DEFAULT '',
+    ADD COLUMN IF NOT EXISTS default_column_ids text[] NOT NULL DEFAULT '{}';
 
 -- The fields of the change records of each leaf of the offices table. column_ids has NULL for a field that is not compared.
 CREATE TABLE IF NOT EXISTS slicerelay.office_layout (
     relation oid,
     field_count integer,
     key_index integer NOT NULL,
-    column_ids text[] NOT NULL,
-    PRIMARY KEY (relation, field_count)
+    column_ids text[] NOT NULL
 );
+-- The leaf had this layout from first_horizon to before end_horizon.
+ALTER TABLE slicerelay.office_layout ADD COLUMN IF NOT EXISTS first_horizon bigint NOT NULL DEFAULT 0,
+    ADD COLUMN IF NOT EXISTS end_horizon bigint,
+    DROP CONSTRAINT IF EXISTS office_layout_pkey, ADD CONSTRAINT office_layout_pkey PRIMARY KEY (relation, field_count, first_horizon);
 
 -- hashes maps each column id to the hash of its value. TRUNCATE writes no record, so it sets no deleted_horizon.
 -- displaced_hashes are those that a reload has replaced with another office's, and may still insert under another id.
@@ -29,7 +35,12 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_row (
     displaced_hashes jsonb,
     deleted_horizon bigint
 );
-ALTER TABLE slicerelay.office_row ENABLE ROW LEVEL SECURITY, ALTER id SET STATISTICS 0,
+-- omitted_horizon: a reload or a swap has left the row out, without a record.
+-- required_similarity: the least result of compute_similarity with which a deleted or omitted row keeps its tokens.
+-- next_id: the id that an UPDATE gave to the row, which counts as its deletion.
+ALTER TABLE slicerelay.office_row ADD COLUMN IF NOT EXISTS omitted_horizon bigint,
+    ADD COLUMN IF NOT EXISTS required_similarity integer NOT NULL DEFAULT 3, ADD COLUMN IF NOT EXISTS next_id text;
+ALTER TABLE slicerelay.office_row ENABLE ROW LEVEL SECURITY, ALTER id SET STATISTICS 0, ALTER next_id SET STATISTICS 0,
     ALTER hashes SET STATISTICS 0, ALTER hashes SET STORAGE MAIN,
     ALTER displaced_hashes SET STATISTICS 0, ALTER displaced_hashes SET STORAGE MAIN;
 
@@ -42,14 +53,64 @@ CREATE OR REPLACE FUNCTION slicerelay.has_equal_hashes(first_row jsonb, second_r
     SELECT first_row || second_row = second_row || first_row
 $$;
 
-CREATE OR REPLACE FUNCTION slicerelay.parse_office_row(row_text text, key_index integer, column_ids text[], key_form text)
+-- The values that several ids have, in office_row or new_rows, and that therefore identify no office.
+CREATE OR REPLACE FUNCTION slicerelay.list_shared_values(new_rows jsonb) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT coalesce(jsonb_object_agg(key || ' ' || value, true), '{}') FROM (
+        SELECT key, value
+        FROM (SELECT id, hashes FROM slicerelay.office_row WHERE next_id IS NULL UNION ALL SELECT * FROM jsonb_each(new_rows)) office,
+            jsonb_each_text(hashes)
+        GROUP BY key, value HAVING min(id) <> max(id)) shared
+$$;
+
+-- Compares two rows of one id by their identifying values, which are those outside old_shared and new_shared.
+-- 3: the rows are equal, or some of those values have stayed and none has changed. 2: no more have changed than stayed.
+-- 1: some have stayed. 0: all have changed. A change in one of ignored_column_ids does not count.
+CREATE OR REPLACE FUNCTION slicerelay.compute_similarity(
+    old_row jsonb, new_row jsonb, old_shared jsonb, new_shared jsonb, ignored_column_ids text[])
+RETURNS integer LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    column_id text;
+    kept_count integer := 0;
+    changed_count integer := 0;
+BEGIN
+    IF slicerelay.has_equal_hashes(old_row, new_row) THEN
+        RETURN 3;
+    END IF;
+    FOR column_id IN SELECT jsonb_object_keys(old_row) LOOP
+        IF old_row -> column_id = new_row -> column_id THEN
+            kept_count := kept_count + (old_shared -> concat(column_id, ' ', old_row ->> column_id) IS NULL)::integer;
+        ELSIF new_row -> column_id IS NOT NULL AND column_id <> ALL (ignored_column_ids) THEN
+            changed_count := changed_count + (old_shared -> concat(column_id, ' ', old_row ->> column_id) IS NULL
+                OR new_shared -> concat(column_id, ' ', new_row ->> column_id) IS NULL)::integer;
+        END IF;
+    END LOOP;
+    RETURN CASE WHEN changed_count = 0 AND kept_count > 0 THEN 3 WHEN changed_count <= kept_count THEN 2 ELSE least(kept_count, 1) END;
+END $$;
+
+-- The fields of a row's text, with their quotes. The second pattern is much slower, and only a comma within a value needs it.
+CREATE OR REPLACE FUNCTION slicerelay.split_fields(row_text text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE STRICT AS $$
+DECLARE
+    content text COLLATE "C" := left(substr(row_text, 2), -1);
+BEGIN
+    IF content ~ '^(?:"[^",]*"|[^"])*$' THEN
+        RETURN string_to_array(content, ',');
+    END IF;
+    RETURN ARRAY(SELECT left((regexp_matches(content || ',', '(?:"[^"]*"|[^,"])*,', 'g'))[1], -1));
+END $$;
+
+CREATE OR REPLACE FUNCTION slicerelay.parse_office_id(field text, key_form text) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    IF starts_with(field, '"') THEN
+        field := regexp_replace(left(substr(field, 2), -1), E'["\\\\](.)', E'\\1', 'g');
+    END IF;
+    RETURN slicerelay.normalize_office_id(field, key_form);
+END $$;
+
+DROP FUNCTION IF EXISTS slicerelay.parse_office_row(text, integer, text[], text);
+CREATE OR REPLACE FUNCTION slicerelay.parse_office_row(fields text[], key_index integer, column_ids text[], key_form text)
 RETURNS TABLE (id text, hashes jsonb) LANGUAGE sql STABLE AS $$
-    SELECT slicerelay.normalize_office_id(
-            regexp_replace(regexp_replace(min(field) FILTER (WHERE index = key_index), '^"|"$', '', 'g'),
-                E'["\\\\](.)', E'\\1', 'g') COLLATE "default", key_form),
-        coalesce(jsonb_object_agg(column_ids[index], hashtextextended(field, 0)) FILTER (WHERE column_ids[index] IS NOT NULL), '{}')
-    FROM regexp_matches((left(substr(row_text, 2), -1) || ',') COLLATE "C", '(?:"[^"]*"|[^,"])*,', 'g') WITH ORDINALITY m(texts, index),
-        left(texts[1], -1) field
+    SELECT slicerelay.parse_office_id(fields[key_index], key_form), coalesce(jsonb_object_agg(column_id, hashtextextended(field, 0)), '{}')
+    FROM (SELECT unnest(fields), unnest(column_ids)) value(field, column_id) WHERE field IS NOT NULL AND column_id IS NOT NULL
 $$;
 
 -- A reload gives timestamps new values, and a generated column may only repeat the id, so neither has a column_id.
@@ -76,6 +137,12 @@ LANGUAGE sql STABLE AS $$
     FROM slicerelay.list_office_leaves(binding)
 $$;
 
+-- Changes with the table's leaves and with the definition of the id column. While it stays the same, no rewrite changes an id.
+CREATE OR REPLACE FUNCTION slicerelay.compute_key_version(binding jsonb) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT hashtextextended(concat(binding -> 'attribute', binding -> 'labels', array_agg(relation || '/' || a.xmin ORDER BY relation)), 0)::text
+    FROM slicerelay.list_office_leaves(binding) JOIN pg_attribute a ON attrelid = relation AND attname = binding ->> 'columnName'
+$$;
+
 -- The hashes of the table's rows, by id.
 CREATE OR REPLACE FUNCTION slicerelay.read_office_rows(binding jsonb, OUT office_rows jsonb) LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -87,7 +154,8 @@ BEGIN
     INTO layout FROM slicerelay.list_office_fields(binding, offices)
     WHERE is_key OR column_id IS NOT NULL AND has_column_privilege(offices, name, 'SELECT');
     EXECUTE format('SELECT coalesce(jsonb_object_agg(id, hashes), ''{}'')
-        FROM (SELECT ROW(%s)::text FROM %s) office(row_text), slicerelay.parse_office_row(row_text, 1, $1, $2)', layout.names, offices)
+        FROM (SELECT slicerelay.split_fields(ROW(%s)::text) FROM %s OFFSET 0) office(fields), slicerelay.parse_office_row(fields, 1, $1, $2)',
+        layout.names, offices)
     INTO office_rows USING layout.column_ids, binding ->> 'keyForm';
     -- A table that is rewritten after the snapshot looks empty.
     IF EXISTS (SELECT FROM slicerelay.list_office_leaves(binding) WHERE file_node IS DISTINCT FROM pg_relation_filenode(relation)) THEN
@@ -104,7 +172,7 @@ CREATE OR REPLACE FUNCTION slicerelay.find_moved_offices(new_rows jsonb, is_migr
 LANGUAGE sql STABLE SET enable_nestloop = off AS $$
     WITH old_row AS (
         SELECT id, coalesce(displaced_hashes, hashes) AS hashes FROM slicerelay.office_row
-        WHERE deleted_horizon IS NULL AND new_rows -> id IS NULL
+        WHERE deleted_horizon IS NULL AND new_rows -> id IS NULL AND (omitted_horizon IS NULL OR NOT is_migration)
         UNION ALL SELECT id, hashes FROM slicerelay.office_row WHERE new_rows -> id IS NOT NULL
     ), new_row(id, hashes) AS (
         SELECT * FROM jsonb_each(new_rows)
@@ -126,13 +194,29 @@ $$;
 
 -- The ids that a migration since the latest horizon may have given to other rows.
 CREATE OR REPLACE FUNCTION slicerelay.find_renumbered_offices(binding jsonb) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    stored slicerelay.office_table := (SELECT t FROM slicerelay.office_table t WHERE table_id = (binding ->> 'tableId')::bigint);
+    versions record := slicerelay.compute_office_versions(binding);
+    office_rows jsonb;
+    moved_ids text[];
 BEGIN
-    IF EXISTS (
-        SELECT FROM slicerelay.office_table t, slicerelay.compute_office_versions(binding) v
-        WHERE table_id = (binding ->> 'tableId')::bigint AND t.storage_version <> v.storage_version AND t.column_version <> v.column_version
-    ) THEN
-        RETURN QUERY SELECT slicerelay.find_moved_offices(slicerelay.read_office_rows(binding), true);
+    IF stored IS NULL OR stored.storage_version = versions.storage_version OR stored.column_version = versions.column_version
+        OR stored.key_version = slicerelay.compute_key_version(binding)
+    THEN
+        RETURN;
     END IF;
+    office_rows := slicerelay.read_office_rows(binding);
+    moved_ids := ARRAY(SELECT slicerelay.find_moved_offices(office_rows, true));
+    -- An update that office_row lacks may explain the values. Searching a larger journal could exceed the compiler's timeout.
+    IF moved_ids <> '{}' AND (SELECT sum(page_count) FROM slicerelay.segment_size) < 8192 THEN
+        moved_ids := ARRAY(
+            SELECT unnest(moved_ids)
+            EXCEPT SELECT id
+            FROM (SELECT * FROM slicerelay.horizon WHERE number >= stored.tracked_horizon ORDER BY number LIMIT 1) earlier,
+                slicerelay.count_office_versions(snapshot, pg_current_snapshot(), int8range(number, NULL), stored.key_form)
+            WHERE net_count > 0 AND insert_count = 0 AND slicerelay.has_equal_hashes(hashes, office_rows -> id));
+    END IF;
+    RETURN QUERY SELECT unnest(moved_ids);
 END $$;
 
 -- Suspends the tokens that the office had at earlier_horizon, or before the commit of insert_xid, however its row changes later.
@@ -151,14 +235,61 @@ CREATE OR REPLACE FUNCTION slicerelay.get_reuse_marker() RETURNS timestamptz LAN
     SELECT to_timestamp(1)
 $$;
 
+-- Marks the rows that a reload or a swap with present_ids has left out. One that lacks half of the rows may be in progress.
+CREATE OR REPLACE FUNCTION slicerelay.mark_omitted_offices(present_ids text[], horizon bigint) RETURNS void LANGUAGE sql AS $$
+    WITH omitted(ids) AS MATERIALIZED (
+        SELECT ARRAY(
+            SELECT id FROM slicerelay.office_row WHERE deleted_horizon IS NULL AND omitted_horizon IS NULL EXCEPT SELECT unnest(present_ids))
+    )
+    UPDATE slicerelay.office_row
+    SET omitted_horizon = horizon, required_similarity = CASE WHEN cardinality(ids) < cardinality(present_ids) THEN 3 ELSE 1 END
+    FROM omitted WHERE id = ANY (ids)
+$$;
+
+-- Replaces office_row by the table's rows at horizon. If has_same_key, only inserted rows can have moved between ids, and
+-- apply_office_records decides which those are.
+CREATE OR REPLACE FUNCTION slicerelay.load_office_rows(binding jsonb, horizon bigint, has_same_key boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    office_rows jsonb := slicerelay.read_office_rows(binding);
+    displaced_rows jsonb := (
+        SELECT jsonb_object_agg(id, hashes) FROM slicerelay.office_row
+        WHERE has_same_key AND id IN (SELECT slicerelay.find_moved_offices(office_rows, false)));
+BEGIN
+    -- As after TRUNCATE, the reload that follows shows which rows are omitted.
+    IF office_rows = '{}' THEN
+        RETURN;
+    END IF;
+    UPDATE slicerelay.office_table SET loaded_horizon = horizon;
+    PERFORM slicerelay.suspend_tokens(id, coalesce(deleted_horizon, omitted_horizon), NULL) FROM slicerelay.office_row, slicerelay.office_table
+    WHERE coalesce(deleted_horizon, omitted_horizon) IS NOT NULL AND office_rows -> id IS NOT NULL
+        AND least(required_similarity, CASE WHEN deleted_horizon IS NULL THEN 2 END) > slicerelay.compute_similarity(hashes, office_rows -> id,
+            (SELECT slicerelay.list_shared_values('{}')), (SELECT slicerelay.list_shared_values(office_rows)), default_column_ids);
+    PERFORM slicerelay.mark_omitted_offices(ARRAY(SELECT jsonb_object_keys(office_rows)), horizon);
+    DELETE FROM slicerelay.office_row WHERE office_rows -> id IS NOT NULL;
+    INSERT INTO slicerelay.office_row (id, hashes, displaced_hashes) SELECT key, value, displaced_rows -> key FROM jsonb_each(office_rows);
+END $$;
+
+CREATE OR REPLACE FUNCTION slicerelay.record_office_layouts(binding jsonb, horizon bigint) RETURNS void LANGUAGE sql AS $$
+    DELETE FROM slicerelay.office_layout USING slicerelay.office_table WHERE end_horizon <= tracked_horizon OR first_horizon >= horizon;
+    WITH layout AS MATERIALIZED (
+        SELECT relation, count(*)::integer, min(index) FILTER (WHERE is_key), array_agg(column_id ORDER BY index)
+        FROM slicerelay.list_office_leaves(binding), slicerelay.list_office_fields(binding, relation) GROUP BY relation
+    ), ended AS (
+        UPDATE slicerelay.office_layout SET end_horizon = horizon
+        WHERE end_horizon IS NULL AND (relation, field_count, key_index, column_ids) NOT IN (TABLE layout)
+    )
+    INSERT INTO slicerelay.office_layout SELECT *, horizon FROM (
+        TABLE layout EXCEPT SELECT relation, field_count, key_index, column_ids FROM slicerelay.office_layout WHERE end_horizon IS NULL) added
+$$;
+
 -- Runs in the transaction that appends a catalog state.
 CREATE OR REPLACE FUNCTION slicerelay.record_office_table() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     binding jsonb := (SELECT bindings::json -> 'officeId' FROM slicerelay.installation);
     latest_horizon bigint := (SELECT max(number) FROM slicerelay.horizon);
-    versions record := slicerelay.compute_office_versions(binding);
     stored slicerelay.office_table := (SELECT t FROM slicerelay.office_table t WHERE table_id = (binding ->> 'tableId')::bigint);
-    office_rows jsonb;
+    latest slicerelay.office_table;
 BEGIN
     IF stored IS NULL THEN
         DELETE FROM slicerelay.office_table;
@@ -167,114 +298,22 @@ BEGIN
         INSERT INTO slicerelay.office_table VALUES (true, (binding ->> 'tableId')::bigint, '', '', '', latest_horizon, latest_horizon)
         RETURNING * INTO stored;
     END IF;
-    IF (stored.storage_version, stored.column_version) <> (versions.storage_version, versions.column_version) THEN
-        UPDATE slicerelay.office_table
-        SET storage_version = versions.storage_version, column_version = versions.column_version, key_form = binding ->> 'keyForm';
-    END IF;
-    IF stored.storage_version <> versions.storage_version AND stored.column_version <> versions.column_version
-        OR stored.key_form <> binding ->> 'keyForm'
-    THEN
-        office_rows := slicerelay.read_office_rows(binding);
-        PERFORM slicerelay.suspend_tokens(id, deleted_horizon, NULL) FROM slicerelay.office_row
-        WHERE deleted_horizon IS NOT NULL AND NOT slicerelay.has_equal_hashes(hashes, office_rows -> id);
-        DELETE FROM slicerelay.office_row WHERE deleted_horizon IS NULL AND office_rows <> '{}' OR office_rows -> id IS NOT NULL;
-        INSERT INTO slicerelay.office_row (id, hashes) SELECT * FROM jsonb_each(office_rows);
-        UPDATE slicerelay.office_table SET loaded_horizon = latest_horizon;
-    ELSIF stored.storage_version <> versions.storage_version THEN
+    WITH state AS MATERIALIZED (
+        SELECT *, slicerelay.compute_key_version(binding), binding ->> 'keyForm', ARRAY(
+            SELECT column_id FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+            JOIN jsonb_each_text(binding -> 'columnIds') bound(name, column_id) ON attname = name
+            WHERE attrelid = (binding #>> '{attribute, relationId}')::oid AND (atthasdef OR attidentity <> '')
+                AND (typcategory IN ('N', 'D') OR atttypid = 'uuid'::regtype)
+            ORDER BY attnum)
+        FROM slicerelay.compute_office_versions(binding)
+    )
+    UPDATE slicerelay.office_table SET (storage_version, column_version, key_version, key_form, default_column_ids) = (TABLE state)
+    WHERE (storage_version, column_version, key_version, key_form, default_column_ids) <> (TABLE state);
+    SELECT * INTO latest FROM slicerelay.office_table;
+    IF stored.storage_version <> latest.storage_version AND stored.column_version <> latest.column_version OR stored.key_form <> latest.key_form THEN
+        PERFORM slicerelay.load_office_rows(binding, latest_horizon, stored.key_version = latest.key_version);
+    ELSIF stored.storage_version <> latest.storage_version THEN
         UPDATE slicerelay.office_row SET displaced_hashes = NULL WHERE displaced_hashes IS NOT NULL;
     END IF;
-    DELETE FROM slicerelay.office_layout WHERE relation NOT IN (SELECT unnest(relations) FROM slicerelay.catalog_state);
-    INSERT INTO slicerelay.office_layout
-    SELECT relation, count(*)::integer, min(index) FILTER (WHERE is_key), array_agg(column_id ORDER BY index)
-    FROM slicerelay.list_office_leaves(binding), slicerelay.list_office_fields(binding, relation) GROUP BY relation
-    EXCEPT TABLE slicerelay.office_layout
-    ON CONFLICT (relation, field_count) DO UPDATE SET key_index = excluded.key_index, column_ids = excluded.column_ids;
-END $$;
-
--- For each version of a row in a batch, how often it was added minus how often it was removed: by any record (net_count), and by
--- one that inserts or deletes the row or changes its id (insert_count). The order of records is unknown, as in NetChange.java.
-CREATE OR REPLACE FUNCTION slicerelay.count_office_versions(earlier pg_snapshot, later pg_snapshot, key_form text)
-RETURNS TABLE (id text, hashes jsonb, net_count bigint, insert_count bigint, last_xid xid8, insert_xid xid8) LANGUAGE sql STABLE AS $$
-    WITH change AS MATERIALIZED (
-        SELECT * FROM slicerelay.read_batch(earlier, later) WHERE relation = ANY (ARRAY(SELECT relation FROM slicerelay.office_layout))
-    )
-    SELECT id, hashes, sum(sign), coalesce(sum(sign) FILTER (WHERE NOT keeps_id), 0), max(xid),
-        max(xid) FILTER (WHERE sign > 0 AND NOT keeps_id)
-    FROM change, LATERAL (
-        SELECT id, hashes, sign, count(*) OVER (PARTITION BY id) = 2 AS keeps_id
-        FROM (VALUES (old_row, -1), (new_row, 1)) image(row_text, sign), LATERAL (
-            SELECT count(*) AS actual_count FROM regexp_matches((row_text || ',') COLLATE "C", '(?:"[^"]*"|[^,"])*,', 'g')
-        ) fields, LATERAL (
-            SELECT * FROM slicerelay.office_layout l WHERE l.relation = change.relation
-            ORDER BY abs(field_count - actual_count), field_count LIMIT 1
-        ) layout, slicerelay.parse_office_row(row_text, key_index, column_ids, key_form)
-        WHERE row_text IS NOT NULL AND id IS NOT NULL
-    ) image
-    GROUP BY id, hashes
-$$;
-
--- Applies the records up to end_horizon, once for all relays. The caller knows that none is missing up to start_horizon.
-CREATE OR REPLACE FUNCTION slicerelay.apply_office_records(start_horizon bigint, end_horizon bigint) RETURNS void LANGUAGE plpgsql
-SET enable_seqscan = off SET enable_bitmapscan = off AS $$
-DECLARE
-    stored slicerelay.office_table;
-    earlier slicerelay.horizon;
-    later slicerelay.horizon;
-    reuse record;
-BEGIN
-    SELECT * INTO stored FROM slicerelay.office_table WHERE tracked_horizon < end_horizon FOR UPDATE;
-    SELECT * INTO earlier FROM slicerelay.horizon WHERE number >= greatest(start_horizon, stored.tracked_horizon) ORDER BY number LIMIT 1;
-    SELECT * INTO later FROM slicerelay.horizon WHERE number <= end_horizon ORDER BY number DESC LIMIT 1;
-    IF stored IS NULL OR (earlier.number < later.number) IS NOT TRUE THEN
-        RETURN;
-    END IF;
-    FOR reuse IN
-        WITH version AS MATERIALIZED (
-            SELECT * FROM slicerelay.count_office_versions(earlier.snapshot, later.snapshot, stored.key_form)
-        ), outcome AS MATERIALIZED (
-            SELECT DISTINCT ON (id) * FROM (SELECT *, sum(net_count) OVER (PARTITION BY id) AS row_count FROM version) counted
-            WHERE later.number > stored.loaded_horizon AND CASE WHEN row_count < 0 THEN net_count < 0 ELSE net_count > 0 END
-            ORDER BY id, last_xid DESC
-        ), unpaired AS MATERIALIZED (
-            SELECT id, hashes, insert_count, insert_xid FROM version WHERE insert_count <> 0
-            UNION ALL SELECT id, hashes, -1, NULL FROM slicerelay.office_row
-            WHERE id = ANY (ARRAY(SELECT id FROM version)) AND deleted_horizon IS NOT NULL
-        ), pair AS MATERIALIZED (
-            SELECT id, inserted.insert_xid, inserted.hashes AS new_hashes, deleted.hashes AS old_hashes
-            FROM unpaired inserted JOIN unpaired deleted USING (id) WHERE inserted.insert_count > 0 AND deleted.insert_count < 0
-        ), reloaded_column AS MATERIALIZED (
-            -- A column that changes in most offices at once, and in at least two, identifies none of them.
-            SELECT key FROM pair, jsonb_each(new_hashes) WHERE value <> old_hashes -> key GROUP BY key
-            HAVING count(DISTINCT id) > greatest(1, (
-                SELECT count(*) / 2 FROM slicerelay.office_row WHERE deleted_horizon IS NULL OR id IN (SELECT id FROM pair)))
-        ), moved AS MATERIALIZED (
-            SELECT slicerelay.find_moved_offices(jsonb_object_agg(id, hashes), false) AS id FROM outcome
-            WHERE row_count >= 0 AND id IN (SELECT id FROM version WHERE insert_count > 0)
-            HAVING bool_or(EXISTS (SELECT FROM slicerelay.office_row r WHERE r.id = outcome.id))
-        ), saved AS (
-            INSERT INTO slicerelay.office_row AS r (id, hashes, deleted_horizon)
-            SELECT id, hashes, CASE WHEN row_count < 0 THEN later.number END FROM outcome
-            ON CONFLICT (id) DO UPDATE SET hashes = excluded.hashes, deleted_horizon = excluded.deleted_horizon,
-                displaced_hashes = CASE WHEN r.id IN (TABLE moved) THEN r.hashes END
-        )
-        SELECT id, insert_xid FROM pair GROUP BY id, insert_xid, new_hashes
-        HAVING NOT bool_or(slicerelay.has_equal_hashes(new_hashes - ARRAY(TABLE reloaded_column), old_hashes))
-        UNION SELECT id, insert_xid FROM version WHERE id IN (TABLE moved)
-    LOOP
-        PERFORM slicerelay.suspend_tokens(reuse.id, earlier.number, reuse.insert_xid);
-    END LOOP;
-    UPDATE slicerelay.office_table SET tracked_horizon = later.number;
-END $$;
-
--- As apply_office_records. The result changes whenever the reuse of an id suspends a token.
-CREATE OR REPLACE FUNCTION slicerelay.track_office_rows(start_horizon bigint, end_horizon bigint) RETURNS text LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM slicerelay.apply_office_records(start_horizon, least(loaded_horizon, end_horizon)) FROM slicerelay.office_table;
-    PERFORM slicerelay.apply_office_records(start_horizon, end_horizon);
-    IF to_regclass('slicerelay.credential') IS NULL THEN
-        RETURN '';
-    END IF;
-    RETURN (
-        SELECT coalesce(sum(uuid_hash_extended(uid, reinstatement_count))::text, '') FROM slicerelay.credential
-        WHERE absent_since = slicerelay.get_reuse_marker());
+    PERFORM slicerelay.record_office_layouts(binding, latest_horizon);
 END $$;

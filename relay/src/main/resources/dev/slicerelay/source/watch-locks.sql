@@ -4,6 +4,8 @@ DECLARE
     reader_pids integer[];
     waiter record;
 BEGIN
+    -- The reader's processes belong to the login role, which its default role may not signal.
+    SET LOCAL ROLE NONE;
     LOOP
         PERFORM pg_sleep(0.1);
         SELECT array_agg(pid) INTO reader_pids FROM pg_locks

@@ -174,6 +174,33 @@ class CredentialRestoreTest {
                 .containsExactly("1", "2", "3", "2");
     }
 
+    @Test
+    void tokenOfNewBranchIsSuspendedIfRestoreReturnsItsIdToTheEarlierBranch() {
+        source.execute("ALTER TABLE branch ADD city text; UPDATE branch SET city = 'City ' || id");
+        cluster.startRelay();
+        cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        allowRestoreWarnings();
+        createBackup();
+        source.execute("DELETE FROM branch WHERE id = 3; INSERT INTO branch VALUES (3, 'Hull')");
+        runCommand("token", "create", "--office", "3");
+        // The relay has read every earlier change of the tokens once it accepts a later token.
+        source.execute("INSERT INTO branch VALUES (9)");
+        fixture.awaitExactSlices();
+        OfficeProcess office = cluster.startOffice("9", DatabaseKind.SQLITE);
+        cluster.waitForOffices(cluster.getOffices());
+        office.stop();
+        restoreBackup();
+        awaitReportedLoss();
+
+        runCommand("accept-history");
+
+        assertThat(fixture.readJson("token", "list"))
+                .filteredOn(token -> token.path("office").asText().equals("3"))
+                .map(token -> token.path("suspended").asBoolean())
+                .containsExactly(true, true);
+    }
+
     /** Returns the office's new token, which the relay has read back from the source. */
     private Token rotateCredentials(OfficeProcess office) {
         fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, office);

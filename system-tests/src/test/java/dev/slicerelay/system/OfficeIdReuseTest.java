@@ -62,6 +62,32 @@ class OfficeIdReuseTest {
     }
 
     @Test
+    void insertionAfterUnrecordedRemovalSuspendsToken() {
+        List<String> removals = List.of(
+                "DELETE FROM branch WHERE id = 1; ALTER TABLE branch ALTER city TYPE varchar(50)",
+                "TRUNCATE branch;" + INSERT_BRANCHES + "('York', 2)",
+                "ALTER TABLE branch RENAME TO old; CREATE TABLE branch (LIKE old INCLUDING ALL);"
+                        + " INSERT INTO branch SELECT * FROM old WHERE id = 2; DROP TABLE old");
+        for (int index = 0; index < removals.size(); index++) {
+            source.execute("BEGIN;" + removals.get(index) + "; COMMIT");
+            awaitEmptyOffice();
+            source.execute("BEGIN;" + INSERT_BRANCHES + "('Hull " + index + "', 1);" + REVEAL_CUSTOMER + "; COMMIT");
+
+            requireSuspensionAndReinstate();
+        }
+    }
+
+    @Test
+    void reinstatingAllTokensConfirmsIdsAfterRewrite() {
+        fixture.allowWarning("may denote other rows");
+        source.execute("ALTER TABLE branch ALTER id TYPE int USING 3 - id;" + REVEAL_CUSTOMER);
+
+        cluster.runHelperCommand("token", "reinstate", "--all").requireSuccess();
+
+        fixture.awaitExactSlices();
+    }
+
+    @Test
     void replacementWhileNoRelayRunsSuspendsToken() {
         for (boolean keepsStore : List.of(true, false)) {
             relay.stop();
