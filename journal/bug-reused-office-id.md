@@ -21,6 +21,8 @@ Rejected: a second trigger on the offices table, which would write shared rows i
 **Cost.** One round trip and a write at the source for each batch that changes the offices table. The source searches the records of a catalog change
 or a rebuild once more. Neither was measured. A job that deletes an office's row and inserts it with another value suspends that office.
 
+[Further cases](bug-omitted-office-keeps-token.md) were found later.
+
 **What remains.** An `UPDATE`, or a truncate and reload, that turns one branch's row into a new branch's has the same records as one that renames the
 branch, and must not stop deliveries. A replacement whose records were lost, as under a disabled trigger, counts as an update too.
 

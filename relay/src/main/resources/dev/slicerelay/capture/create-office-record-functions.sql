@@ -63,8 +63,8 @@ RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     ids text[] := ARRAY(SELECT jsonb_object_keys(similarities));
 BEGIN
-    PERFORM slicerelay.suspend_tokens(id, earlier_horizon, reload_xid) FROM slicerelay.office_row
-    WHERE id = ANY (ids) AND omitted_horizon IS NOT NULL
+    PERFORM slicerelay.suspend_tokens(jsonb_agg(jsonb_build_object('id', id, 'horizon', earlier_horizon, 'insert_xid', reload_xid)))
+    FROM slicerelay.office_row WHERE id = ANY (ids) AND omitted_horizon IS NOT NULL
         AND (similarities ->> id)::integer < least(required_similarity, CASE WHEN cardinality(ids) > 1 THEN 2 END);
     -- A row that was not known to be absent proves a new TRUNCATE.
     IF EXISTS (SELECT FROM slicerelay.office_row WHERE id = ANY (ids) AND omitted_horizon IS NULL) THEN
@@ -161,12 +161,12 @@ BEGIN
             THEN EXISTS (
                 SELECT FROM slicerelay.office_row r WHERE deleted_horizon IS NULL AND slicerelay.has_equal_hashes(r.hashes, version.hashes) OFFSET 1) END
     )
-    SELECT (SELECT jsonb_agg(reuse) FROM reuse), (
+    SELECT (SELECT jsonb_agg(jsonb_build_object('id', id, 'horizon', earlier.number, 'insert_xid', insert_xid)) FROM reuse), (
         SELECT jsonb_object_agg(xid::text, similarities) FROM (
             SELECT xid, jsonb_object_agg(id, similarity) AS similarities FROM reinserted, unnest(insert_xids) xid GROUP BY xid) grouped), (
         SELECT jsonb_object_agg(id, insert_xid ORDER BY insert_xid) FROM version WHERE insert_count > 0 AND id NOT IN (SELECT id FROM reinserted))
     INTO reuses, reloads, other_insert_xids;
-    PERFORM slicerelay.suspend_tokens(id, earlier.number, insert_xid) FROM jsonb_to_recordset(reuses) AS (id text, insert_xid xid8);
+    PERFORM slicerelay.suspend_tokens(reuses);
     FOR reload IN SELECT key::xid8 AS xid, value AS similarities FROM jsonb_each(reloads) ORDER BY 1 LOOP
         PERFORM slicerelay.apply_office_reload(reload.xid, reload.similarities, other_insert_xids, earlier.number, later.number);
     END LOOP;

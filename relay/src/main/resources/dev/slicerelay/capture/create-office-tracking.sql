@@ -219,14 +219,17 @@ BEGIN
     RETURN QUERY SELECT unnest(moved_ids);
 END $$;
 
--- Suspends the tokens that the office had at earlier_horizon, or before the commit of insert_xid, however its row changes later.
-CREATE OR REPLACE FUNCTION slicerelay.suspend_tokens(reused_id text, earlier_horizon bigint, insert_xid xid8) RETURNS void
-LANGUAGE plpgsql AS $$
+-- reuses is NULL, or an array of objects. Each suspends the tokens that the office id had at horizon, or before the commit of
+-- insert_xid, however its row changes later.
+DROP FUNCTION IF EXISTS slicerelay.suspend_tokens(text, bigint, xid8);
+CREATE OR REPLACE FUNCTION slicerelay.suspend_tokens(reuses jsonb) RETURNS void LANGUAGE plpgsql SET enable_nestloop = off AS $$
 BEGIN
-    IF to_regclass('slicerelay.credential') IS NOT NULL THEN
-        UPDATE slicerelay.credential SET absent_since = slicerelay.get_reuse_marker() FROM slicerelay.office_table
-        WHERE slicerelay.normalize_office_id(office_id, key_form) = reused_id AND NOT slicerelay.is_suspended(office_exists, absent_since)
-            AND (first_horizon <= earlier_horizon OR NOT pg_visible_in_snapshot(insert_xid, created_snapshot));
+    IF reuses IS NOT NULL AND to_regclass('slicerelay.credential') IS NOT NULL THEN
+        UPDATE slicerelay.credential SET absent_since = slicerelay.get_reuse_marker()
+        FROM jsonb_to_recordset(reuses) AS reuse(id text, horizon bigint, insert_xid xid8)
+        WHERE slicerelay.normalize_office_id(office_id, (SELECT key_form FROM slicerelay.office_table)) = reuse.id
+            AND NOT slicerelay.is_suspended(office_exists, absent_since)
+            AND (first_horizon <= horizon OR NOT pg_visible_in_snapshot(insert_xid, created_snapshot));
     END IF;
 END $$;
 
@@ -261,7 +264,8 @@ BEGIN
         RETURN;
     END IF;
     UPDATE slicerelay.office_table SET loaded_horizon = horizon;
-    PERFORM slicerelay.suspend_tokens(id, coalesce(deleted_horizon, omitted_horizon), NULL) FROM slicerelay.office_row, slicerelay.office_table
+    PERFORM slicerelay.suspend_tokens(jsonb_agg(jsonb_build_object('id', id, 'horizon', coalesce(deleted_horizon, omitted_horizon))))
+    FROM slicerelay.office_row, slicerelay.office_table
     WHERE coalesce(deleted_horizon, omitted_horizon) IS NOT NULL AND office_rows -> id IS NOT NULL
         AND least(required_similarity, CASE WHEN deleted_horizon IS NULL THEN 2 END) > slicerelay.compute_similarity(hashes, office_rows -> id,
             (SELECT slicerelay.list_shared_values('{}')), (SELECT slicerelay.list_shared_values(office_rows)), default_column_ids);

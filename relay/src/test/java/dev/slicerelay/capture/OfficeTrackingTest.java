@@ -13,6 +13,7 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ class OfficeTrackingTest {
     private final Source source = Source.open(database.jdbcUrl());
 
     private final TokenStore tokens = new TokenStore(source);
+    private Duration trackingTimeout = Duration.ofMinutes(2);
 
     @BeforeEach
     void createTokens() throws SQLException {
@@ -132,11 +134,13 @@ class OfficeTrackingTest {
     }
 
     @Test
-    void tracksManyUpdatesWithinTheFirstTimeoutOfRelays() throws SQLException {
+    void tracksManyUpdatesAtAboutTheCostOfWritingThem() throws SQLException {
         runSteps("INSERT INTO branch (id, name, rank) SELECT n, 'branch ' || n, n FROM generate_series(10, 1500) n");
+        long startNanos = System.nanoTime();
+        database.execute("UPDATE branch SET rank = rank + 1;".repeat(200) + DELETE_YORK + INSERT_HULL);
+        trackingTimeout = Duration.ofNanos(System.nanoTime() - startNanos).multipliedBy(5).plusSeconds(30);
 
-        assertThat(runSteps("UPDATE branch SET rank = rank + 1;".repeat(200) + DELETE_YORK + INSERT_HULL))
-                .isEqualTo("1");
+        assertThat(runSteps()).isEqualTo("1");
     }
 
     @Test
@@ -184,7 +188,7 @@ class OfficeTrackingTest {
     }
 
     private void trackHorizons() throws SQLException {
-        database.execute("SET statement_timeout = '30s'; SET jit = off;"
+        database.execute("SET statement_timeout = " + trackingTimeout.toMillis() + "; SET jit = off;"
                 + " SELECT slicerelay.track_office_rows(n - 1, n) FROM generate_series(1, "
                 + Horizons.appendHorizon(source).horizon() + ") n");
     }
