@@ -241,7 +241,8 @@ final class TokenCommand {
 
         private static int reinstateAllTokens(Source source, TokenStore store) throws SQLException {
             try {
-                return store.reinstateAllTokens(Installation.readDefinition(source).getOfficesTable());
+                return store.reinstateAllTokens(
+                        Installation.readDefinition(source).getOfficesTable());
             } catch (RenumberedOfficesException e) {
                 return store.reinstateOfficeTokens(e.getOfficeIds().toArray(String[]::new));
             }

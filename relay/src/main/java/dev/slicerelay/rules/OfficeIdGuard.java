@@ -153,18 +153,22 @@ final class OfficeIdGuard {
             change = "a migration appears to have changed the ids in table " + table.getDisplayName();
         }
         Set<String> affectedIds = new TreeSet<>(keepsText ? List.of() : listAffectedOffices(rows));
-        List<String> renumberedTokenIds = renumberedIds.stream().flatMap(Optional::stream).toList();
+        List<String> renumberedTokenIds =
+                renumberedIds.stream().flatMap(Optional::stream).toList();
         affectedIds.addAll(renumberedTokenIds);
         if (!affectedIds.isEmpty()) {
             String message = change + ", so the tokens of the offices " + affectedIds
                     + " may denote other rows; undo the change, or run \"slicerelay token revoke --office ID\" for each,"
                     + " run \"slicerelay init\", and create tokens for the new ids"
-                    + (isReplacement && !isInit ? ". If every id is unchanged, \"slicerelay init\" alone suffices" : "");
+                    + (isReplacement && !isInit
+                            ? ". If every id is unchanged, \"slicerelay init\" alone suffices"
+                            : "");
             throw renumberedTokenIds.isEmpty()
                     ? new RulesException(line, message)
                     : new RenumberedOfficesException(
                             line,
-                            message + ". For an office that has kept its id, \"slicerelay token reinstate --office ID\" suffices,"
+                            message
+                                    + ". For an office that has kept its id, \"slicerelay token reinstate --office ID\" suffices,"
                                     + " or \"slicerelay token reinstate --all\" if all have",
                             renumberedTokenIds);
         }

@@ -19,14 +19,16 @@ class LockWatchdogTest {
         database.execute("""
                 CREATE ROLE %1$s_owner; CREATE ROLE %1$s LOGIN %2$s IN ROLE %1$s_owner; ALTER ROLE %1$s SET role = %1$s_owner;
                 CREATE TABLE item (id int); ALTER TABLE item OWNER TO %1$s_owner""".formatted(name, attribute));
-        try (Source source = Source.open(PostgresServer.getShared().getDatabase(name, name).jdbcUrl());
+        try (Source source = Source.open(
+                        PostgresServer.getShared().getDatabase(name, name).jdbcUrl());
                 Connection reader = source.openConnection()) {
             reader.setAutoCommit(false);
 
             LockWatchdog.runWatched(source, reader, LockWatchdog.DEFAULT_WAIT_LIMIT, _ -> {
                 Sql.executeScript(reader, "LOCK public.item IN ACCESS SHARE MODE");
                 database.execute("SET lock_timeout = '20s'; ALTER TABLE item ADD name text");
-                return assertThatThrownBy(() -> Sql.queryLong(reader, "SELECT 1")).isInstanceOf(SQLException.class);
+                return assertThatThrownBy(() -> Sql.queryLong(reader, "SELECT 1"))
+                        .isInstanceOf(SQLException.class);
             });
         }
     }

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class CopyPreemptionsTest {
     @Test
     void repeatedCopyYieldsToDdlAsSoonAsTheFirst() throws SQLException {
-        Database database = TestFeed.createDatabase(PostgresServer.getShared(), "CREATE TABLE item (id int PRIMARY KEY)");
+        Database database =
+                TestFeed.createDatabase(PostgresServer.getShared(), "CREATE TABLE item (id int PRIMARY KEY)");
         TestFeed.installRules(database, TestFeed.formatRules("item"));
         CopyPreemptions preemptions = new CopyPreemptions(new RetryLimit(Duration.ofMinutes(1)), () -> {}, _ -> {});
         List<Duration> lockWaits = new ArrayList<>();
@@ -39,6 +40,7 @@ class CopyPreemptionsTest {
         }
 
         KnownIssue.expectFailure(
-                "A repeated copy delays DDL", () -> assertThat(lockWaits.getLast()).isLessThan(Duration.ofSeconds(2)));
+                "A repeated copy delays DDL",
+                () -> assertThat(lockWaits.getLast()).isLessThan(Duration.ofSeconds(2)));
     }
 }
