@@ -109,7 +109,7 @@ class OfficeTrackingTest {
 
     static Stream<Arguments> listReusesAfterReloads() {
         return Stream.of(
-createCase("reload without the row", "1", TRUNCATE + INSERT_OTHERS, TRACK, INSERT_SIMILAR_HULL),
+                createCase("reload without the row", "1", TRUNCATE + INSERT_OTHERS, TRACK, INSERT_SIMILAR_HULL),
                 createCase("reload without the row in an outage", "1", TRUNCATE, INSERT_OTHERS, INSERT_SIMILAR_HULL),
                 createCase("reload without most rows", "1", TRUNCATE + INSERT_LEEDS, TRACK, INSERT_HULL),
                 createCase("two reloads", "1", TRUNCATE + INSERT_OTHERS, TRACK, TRUNCATE + INSERT_HULL + INSERT_OTHERS),
@@ -131,7 +131,7 @@ createCase("reload without the row", "1", TRUNCATE + INSERT_OTHERS, TRACK, INSER
 
     static Stream<Arguments> listReusesAfterDroppedColumns() {
         return Stream.of(
-createCase(
+                createCase(
                         "exchange among equal rows",
                         "1,2",
                         DROP_VALUES + "CLUSTER branch USING branch_pkey",
@@ -193,7 +193,7 @@ createCase(
 
     static Stream<Arguments> listReloads() {
         return Stream.of(
-createCase(
+                createCase(
                         "reload by DELETE with a changed value", "", DELETE_ALL + INSERT_CHANGED_YORK + INSERT_OTHERS),
                 createCase(
                         "reload by DELETE row by row",
@@ -236,7 +236,13 @@ createCase(
     }
 
     @ParameterizedTest
-    @MethodSource({"listReuses", "listReusesAfterReloads", "listReusesAfterDroppedColumns", "listMaintenanceJobs", "listReloads"})
+    @MethodSource({
+        "listReuses",
+        "listReusesAfterReloads",
+        "listReusesAfterDroppedColumns",
+        "listMaintenanceJobs",
+        "listReloads"
+    })
     void suspendsOnlyTokensOfReusedIds(String suspendedIds, String[] steps) throws SQLException {
         assertThat(runSteps(steps)).as(String.join(" / ", steps)).isEqualTo(suspendedIds);
     }
