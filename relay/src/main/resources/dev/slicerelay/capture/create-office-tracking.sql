@@ -173,7 +173,7 @@ LANGUAGE sql STABLE SET enable_nestloop = off AS $$
     WITH old_row AS (
         SELECT id, coalesce(displaced_hashes, hashes) AS hashes FROM slicerelay.office_row
         WHERE deleted_horizon IS NULL AND new_rows -> id IS NULL AND (omitted_horizon IS NULL OR NOT is_migration)
-        UNION ALL SELECT id, hashes FROM slicerelay.office_row WHERE new_rows -> id IS NOT NULL
+        UNION ALL SELECT id, hashes FROM slicerelay.office_row WHERE new_rows -> id IS NOT NULL AND (omitted_horizon IS NULL OR NOT is_migration)
     ), new_row(id, hashes) AS (
         SELECT * FROM jsonb_each(new_rows)
     ), unique_value AS (

@@ -6,6 +6,7 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,9 +17,9 @@ class LockWatchdogTest {
     void endsReadOfLoginRoleWithAnotherDefaultRole(String attribute) throws SQLException {
         String name = "watchdog_" + UUID.randomUUID().toString().replace('-', '_');
         Database database = PostgresServer.getShared().createDatabase(name);
-        database.execute("""
+        database.execute(String.format(Locale.ROOT, """
                 CREATE ROLE %1$s_owner; CREATE ROLE %1$s LOGIN %2$s IN ROLE %1$s_owner; ALTER ROLE %1$s SET role = %1$s_owner;
-                CREATE TABLE item (id int); ALTER TABLE item OWNER TO %1$s_owner""".formatted(name, attribute));
+                CREATE TABLE item (id int); ALTER TABLE item OWNER TO %1$s_owner""", name, attribute));
         try (Source source = Source.open(
                         PostgresServer.getShared().getDatabase(name, name).jdbcUrl());
                 Connection reader = source.openConnection()) {
