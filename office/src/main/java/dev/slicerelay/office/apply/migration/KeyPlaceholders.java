@@ -6,8 +6,10 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UserType;
+import dev.slicerelay.office.apply.sql.SqlText;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -92,13 +94,28 @@ final class KeyPlaceholders {
         if (type != null && !type.labels().isEmpty()) {
             return type.getLabelTexts().get((int) (number % type.labels().size()));
         }
-        if (column.sqlType().equals("uuid")) {
-            return new UUID(-1, ~number).toString();
-        }
         String text = TEXT_PREFIX + number;
-        return text.length() <= readLength(column, Integer.MAX_VALUE)
-                ? text
-                : "~" + Long.toString(number, Character.MAX_RADIX);
+        return switch (column.sqlType()) {
+            case "uuid" -> new UUID(-1, ~number).toString();
+            case "inet" -> formatAddress(4, "%d", ".");
+            case "cidr" -> formatAddress(4, "%d", ".") + "/32";
+            case "macaddr" -> formatAddress(6, "%02x", ":");
+            case "macaddr8" -> formatAddress(8, "%02x", ":");
+            case "interval" -> (Integer.MAX_VALUE - number) + " days";
+            case "jsonb" -> '"' + text + '"';
+            default ->
+                text.length() <= readLength(column, Integer.MAX_VALUE)
+                        ? text
+                        : "~" + Long.toString(number, Character.MAX_RADIX);
+        };
+    }
+
+    private String formatAddress(int byteCount, String byteFormat, String delimiter) {
+        return SqlText.joinRange(
+                byteCount,
+                delimiter,
+                index -> String.format(
+                        Locale.ROOT, byteFormat, (~number >>> (Byte.SIZE * (byteCount - 1 - index))) & 0xFF));
     }
 
     /** Returns the declared length or precision. */

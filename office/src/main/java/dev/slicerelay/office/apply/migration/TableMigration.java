@@ -160,7 +160,10 @@ final class TableMigration {
     }
 
     private void clearColumn(String column, String condition) throws SQLException {
-        allowNulls(column, column);
+        // The column may have been renamed since the catalog was read.
+        if (dialect.readCatalog().getTable(name).getColumn(column).notNull()) {
+            statements.dropNotNull(name, column);
+        }
         SqlSession.SqlAction clear = () -> statements.clearColumn(name, column, condition);
         if (dialect.getTransactions().runInSavepoint(clear) == null) {
             return;

@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Renames a table, or a view or an index, for which SQLite has no statement. */
 final class RelationRename {
@@ -29,13 +30,24 @@ final class RelationRename {
         String definition = SqliteTableDefinition.replaceObjectName(object.getLast(), object.getFirst(), to.name());
         switch (object.getFirst()) {
             case "VIEW" -> renameView(from, to, definition);
-            case "INDEX" ->
-                statements.editSchema(() -> session.executeUpdate(
-                        "UPDATE sqlite_schema SET name = ?, sql = ? WHERE type = 'index' AND name = ? COLLATE NOCASE",
-                        to.name(),
-                        definition,
-                        from.name()));
+            case "INDEX" -> statements.editSchema(() -> renameIndex(from.name(), to.name(), definition));
             default -> statements.renameTable(from, to);
+        }
+    }
+
+    private void renameIndex(String from, String to, String definition) throws SQLException {
+        session.executeUpdate(
+                "UPDATE sqlite_schema SET name = ?, sql = ? WHERE type = 'index' AND name = ? COLLATE NOCASE",
+                to,
+                definition,
+                from);
+        for (Map.Entry<Long, String> object : session.queryList(
+                "SELECT rowid, sql FROM sqlite_schema WHERE type IN ('view', 'trigger') AND sql LIKE '%INDEXED%'",
+                result -> Map.entry(result.getLong(1), result.getString(2)))) {
+            session.executeUpdate(
+                    "UPDATE sqlite_schema SET sql = ? WHERE rowid = ?",
+                    SqliteTableDefinition.replaceIndexName(object.getValue(), from, to),
+                    object.getKey());
         }
     }
 

@@ -254,6 +254,19 @@ public final class SqliteTableDefinition {
         return String.join("", tokens);
     }
 
+    /** Returns {@code statement} with {@code to} in each INDEXED BY clause that names {@code from}. */
+    static String replaceIndexName(String statement, String from, String to) {
+        List<String> tokens = splitTokens(statement);
+        for (int index = 2; index < tokens.size(); index++) {
+            if (toKeyword(tokens.get(index - 2)).equals("INDEXED")
+                    && toKeyword(tokens.get(index - 1)).equals("BY")
+                    && SqliteDialect.NAME_ORDER.compare(unquoteName(tokens.get(index)), from) == 0) {
+                tokens.set(index, " " + SqlText.quoteName(to));
+            }
+        }
+        return tokens.equals(splitTokens(statement)) ? statement : String.join("", tokens);
+    }
+
     /** Returns a stored CREATE TRIGGER {@code statement} with {@code timing} in place of its BEFORE or INSTEAD OF. */
     static String replaceTriggerTiming(String statement, String timing) {
         List<String> tokens = splitTokens(statement);

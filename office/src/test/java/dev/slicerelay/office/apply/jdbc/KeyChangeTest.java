@@ -151,6 +151,20 @@ class KeyChangeTest extends OfficeTestBase {
         assertShelves("id");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"inet", "cidr", "macaddr", "macaddr8", "interval", "jsonb"})
+    void parentIsRetainedUnderAKeyTypeWithItsOwnSyntax(String type) throws SQLException {
+        loadItems("id integer", "1", "2");
+        addNote("id", "integer", "1), (2");
+
+        migrateItems("id integer; address " + type + " key");
+
+        assertShelves("id", "1|s1", "2|s2");
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        assertShelves("id");
+    }
+
     @Test
     void extendedKeyGivesLocalValuesToTheUnchangedRow() throws SQLException {
         loadItems("id integer; name text", "1|a", "2|b");
@@ -469,7 +483,7 @@ class KeyChangeTest extends OfficeTestBase {
         office.executeSql("CREATE VIEW invalid AS SELECT * FROM missing");
 
         migrateItems("id#3 bigint; code#2 text unique", "1|a", "2|c");
-        migrateItems("id#4 bigint; code#2 text unique", "2|a", "1|c");
+        migrateItems("id#4 bigint; code#2 text unique", "2|a", "3|c");
 
         assertShelves("code", "a|s1", "b|s2", "c|s3");
         assertThat(office.queryRows("SELECT item_key, code FROM note JOIN item ON item_key = id_retired"))

@@ -25,7 +25,8 @@ class LocalNameTest extends OfficeTestBase {
                 "CREATE VIEW report AS SELECT promo.id FROM promo");
         if (engine == Engine.SQLITE) {
             office.executeSql(
-                    "CREATE TRIGGER add_note INSTEAD OF INSERT ON promo BEGIN INSERT INTO note VALUES (new.id); END");
+                    "CREATE TRIGGER add_note INSTEAD OF INSERT ON promo BEGIN INSERT INTO note VALUES (new.id); END",
+                    "CREATE TRIGGER count_notes AFTER INSERT ON note BEGIN SELECT count(id) FROM note INDEXED BY [coupon]; END");
         }
 
         deliverNewTables();
