@@ -9,7 +9,7 @@ to 2.
 
 **Fix.** If the database has procedural functions, the writer replaces its connection before and after a migration, and after each attempt
 to retype a column. `DISCARD PLANS` does not compile declarations again. Replacing the whole writer would have forgotten the requests for
-wider types, and started an audit. Cost: two connections per migration, and the advisory lock is released between two of them. A trigger
+wider types, and started an audit. Cost: two connections per migration. A trigger
 that fires both before and after the DDL of one transaction still has the old type until that transaction ends.
 
 **Test.** In `ColumnDependentsTest`: `triggerThatHasFiredUsesTheNewColumnType`.

@@ -148,7 +148,7 @@ public final class BoundTable {
         if (mayAlterValues()) {
             requireChecks(Operation.INSERT, Operation.UPDATE);
         }
-        if (!keyColumns.stream().allMatch(this::isComparedBytewise)) {
+        if (local.hasRules() || !keyColumns.stream().allMatch(this::isComparedBytewise)) {
             requireChecks(Operation.UPDATE, Operation.DELETE);
         }
     }
@@ -263,9 +263,9 @@ public final class BoundTable {
         return writableColumns;
     }
 
-    /** Returns whether a local type or trigger could make a value read back differently than it was written. */
+    /** Returns whether a local type, trigger or rule could make a value read back differently than it was written. */
     public boolean mayAlterValues() {
-        return !exactTypes || local.hasTriggers();
+        return !exactTypes || local.hasTriggers() || local.hasRules();
     }
 
     public boolean hasSecondaryIndexes() {

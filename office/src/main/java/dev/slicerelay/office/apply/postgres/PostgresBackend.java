@@ -24,6 +24,9 @@ import org.postgresql.core.QueryExecutor;
 public final class PostgresBackend implements Backend {
     private static final long LOCK_KEY = Hashing.hashBytes("slicerelay office".getBytes(UTF_8));
 
+    /** Held while the lock passes to the writer's next connection, so that a waiting process which acquires it in between gives it up. */
+    private static final long TRANSFER_LOCK_KEY = LOCK_KEY + 1;
+
     private static final Set<String> CONFIGURATION_ERRORS = Set.of("28000", "28P01", "3D000");
 
     private final Surrogates surrogates = new Surrogates();
@@ -41,8 +44,7 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openWriter() throws SQLException {
         try {
-            Dialect writer = openConnection("SELECT pg_advisory_lock(" + LOCK_KEY
-                    + "); SET slicerelay.applying = on; SET slicerelay.guarding = on");
+            Dialect writer = openConnection(this::openWriterConnection);
             writerSession = writer.getSession();
             return writer;
         } catch (SQLException e) {
@@ -54,9 +56,33 @@ public final class PostgresBackend implements Backend {
         }
     }
 
+    private Connection openWriterConnection(@Nullable Connection previous) throws SQLException {
+        Connection connection;
+        try (previous) {
+            connection = openConfiguredConnection(
+                    "SET slicerelay.applying = on; SET slicerelay.guarding = on; SELECT pg_advisory_lock("
+                            + (previous == null ? LOCK_KEY : TRANSFER_LOCK_KEY) + ")");
+        }
+        try {
+            new SqlSession(connection)
+                    .executeSql(
+                            previous == null
+                                    ? "SET LOCAL lock_timeout = 100; SELECT pg_advisory_xact_lock(" + TRANSFER_LOCK_KEY
+                                            + ")"
+                                    : "SELECT pg_advisory_lock(" + LOCK_KEY + "); SELECT pg_advisory_unlock("
+                                            + TRANSFER_LOCK_KEY + ")");
+            connection.commit();
+            return connection;
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
     @Override
     public Dialect openReader() throws SQLException {
-        return openConnection("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        return openConnection(_ -> openConfiguredConnection(
+                "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY"));
     }
 
     @Override
@@ -88,8 +114,8 @@ public final class PostgresBackend implements Backend {
         }
     }
 
-    private Dialect openConnection(String setupSql) throws SQLException {
-        SqlSession session = new SqlSession(() -> openConfiguredConnection(setupSql));
+    private Dialect openConnection(SqlSession.ConnectionFactory factory) throws SQLException {
+        SqlSession session = new SqlSession(factory);
         try {
             session.getConnection().setAutoCommit(true);
             int moneyFractionDigits = (int) session.queryLong("SELECT scale(0::money::numeric)");

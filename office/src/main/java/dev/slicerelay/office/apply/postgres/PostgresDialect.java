@@ -25,6 +25,9 @@ import org.postgresql.util.ServerErrorMessage;
 final class PostgresDialect implements Dialect {
     /** Connection, transaction state, rollback, resources, object state, operator, system and internal errors. */
     private static final Set<String> TRANSIENT_CLASSES = Set.of("08", "25", "40", "53", "55", "57", "58", "XX");
+    /** The errors of {@link #TRANSIENT_CLASSES} that a function raises for the same row in every attempt, as currval or an extension does. */
+    private static final Set<String> FUNCTION_ERROR_STATES = Set.of("25001", "55000", "55006", "55P02", "XX000");
+
     /** Foreign key, restrict, unique and exclusion violations. */
     private static final Set<String> CONFLICT_STATES = Set.of("23503", "23001", "23505", "23P01");
 
@@ -116,7 +119,8 @@ final class PostgresDialect implements Dialect {
             return error instanceof RejectedWriteException ? ErrorClass.REFUSAL : ErrorClass.TRANSIENT;
         }
         String state = String.valueOf(message.getSQLState());
-        if ("exec_stmt_raise".equals(message.getRoutine())) {
+        if ("exec_stmt_raise".equals(message.getRoutine())
+                || (FUNCTION_ERROR_STATES.contains(state) && message.getWhere() != null)) {
             return ErrorClass.REFUSAL;
         }
         if (TRANSIENT_CLASSES.contains(state.substring(0, 2))) {

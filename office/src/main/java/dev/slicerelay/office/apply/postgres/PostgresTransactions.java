@@ -117,13 +117,30 @@ final class PostgresTransactions extends Transactions {
     @Override
     public SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException {
         session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
-        for (LocalForeignKey key : schema.getReplicatedKeys()) {
-            if (key.deferrable()) {
-                session.executeSql(
-                        "SET CONSTRAINTS " + new TableName(key.child().namespace(), key.name()).toSql() + " DEFERRED");
-            }
+        List<String> keyNames = schema.getReplicatedKeys().stream()
+                .filter(LocalForeignKey::deferrable)
+                .map(key -> new TableName(key.child().namespace(), key.name()).toSql())
+                .toList();
+        // A name denotes every constraint that has it in a schema, and one of them may not be deferrable.
+        if (!keyNames.isEmpty()
+                && runInSavepoint(() ->
+                                session.executeSql("SET CONSTRAINTS " + String.join(", ", keyNames) + " DEFERRED"))
+                        != null) {
+            makeOtherConstraintsImmediate(keyNames);
         }
         return () -> {};
+    }
+
+    private void makeOtherConstraintsImmediate(List<String> deferredNames) throws SQLException {
+        session.executeUpdate(DEFER_CONSTRAINTS);
+        for (String name : session.queryList(
+                "SELECT DISTINCT nspname, conname FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace"
+                        + " WHERE condeferrable AND has_schema_privilege(n.oid, 'USAGE') AND NOT pg_is_other_temp_schema(n.oid)",
+                result -> new TableName(result.getString(1), result.getString(2)).toSql())) {
+            if (!deferredNames.contains(name)) {
+                session.executeSql("SET CONSTRAINTS " + name + " IMMEDIATE");
+            }
+        }
     }
 
     @Override

@@ -25,6 +25,9 @@ public final class Change {
     /** The stored row whose key differs from {@link #key} but equals it in the office database, or null. */
     byte @Nullable [] conflictingImage;
 
+    /** Whether {@link #image} has temporary values, for which its generated columns have not been computed. */
+    boolean isTemporary;
+
     /** The approximate size of the row that the office has, or 0 if it has none or it has not been read. */
     long storedByteCount;
 

@@ -455,6 +455,15 @@ public final class ChangeWriter {
         if (table.mayAlterValues()) {
             requireStoredIntact(table, Change.selectMatching(changes, change -> !change.isDelete()));
         }
+        if (table.getLocal().hasRules()) {
+            // The row count may be that of an INSTEAD rule's statement.
+            statements.findMatches(
+                    table.getSizeLookup(),
+                    table.createKeyBatch(Change.selectMatching(changes, Change::isDelete), change -> change.key),
+                    (_, _) -> {
+                        throw RejectedWriteException.forIgnoredChange();
+                    });
+        }
         checkAfterWrite.run();
     }
 
@@ -472,8 +481,13 @@ public final class ChangeWriter {
                     readBack.storedImage =
                             table.alignAmounts(table.getRowDecoder().mapRow(result), readBack.image);
                     if (readBack.needsWrite()) {
-                        throw createTypeError(
-                                table, readBack.findChangedColumns(table).nextSetBit(0));
+                        for (int column :
+                                readBack.findChangedColumns(table).stream().toArray()) {
+                            if (!written.get(index).isTemporary
+                                    || table.getWritableColumns().contains(column)) {
+                                throw createTypeError(table, column);
+                            }
+                        }
                     }
                     found.set(index);
                 });

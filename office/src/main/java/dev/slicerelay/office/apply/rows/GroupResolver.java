@@ -143,6 +143,9 @@ final class GroupResolver {
         if (!failedIds.isEmpty() && replaceCycles()) {
             writeWhileProgressing();
         }
+        if (failedIds.intersects(releasedIds) && displaceOtherColumns()) {
+            writeWhileProgressing();
+        }
         // A failure may be due to a write that has to be undone anyway, so it counts only in a valid attempt.
         requireValidAttempt();
         for (BoundTable table : failedIds.isEmpty() ? List.<BoundTable>of() : tables) {
@@ -260,7 +263,7 @@ final class GroupResolver {
         candidateIds.andNot(updateGraph.findWaiters(dependencies.getBlockedIds()::get));
         for (BoundTable table : tables) {
             TemporaryValues temporaryValues =
-                    new TemporaryValues(dialect.getRowStatements(), writer, table, uniqueValues);
+                    new TemporaryValues(dialect.getRowStatements(), writer, table, uniqueValues, false);
             pending.forEachInPhase(table.getIndex(), Phase.ACTIVE, batch -> {
                 List<Change> conflicting = Change.selectMatching(
                         batch,
@@ -273,6 +276,27 @@ final class GroupResolver {
                 temporaryValues.writeTemporaryValues(conflicting).forEach(change -> releasedIds.clear(change.id));
             });
         }
+    }
+
+    /** Frees all changed values of the updates that still fail without those of their unique indexes. Returns whether there were any. */
+    private boolean displaceOtherColumns() throws SQLException {
+        boolean[] hasUpdates = new boolean[1];
+        for (BoundTable table :
+                tables.stream().filter(TemporaryValues::mayHaveUnknownConflicts).toList()) {
+            TemporaryValues temporaryValues =
+                    new TemporaryValues(dialect.getRowStatements(), writer, table, uniqueValues, true);
+            pending.forEachActive(
+                    failedIds.stream().filter(releasedIds::get).filter(getUpdateIds(table)::get), batch -> {
+                        List<Change> updates = Change.selectMatching(batch, change -> {
+                            BitSet changed = change.findChangedColumns(table);
+                            BitSet indexed = TemporaryValues.selectUniqueColumns(table, changed);
+                            return !indexed.isEmpty() && !indexed.equals(changed);
+                        });
+                        hasUpdates[0] |= !updates.isEmpty();
+                        temporaryValues.writeTemporaryValues(updates);
+                    });
+        }
+        return hasUpdates[0];
     }
 
     /** Replaces the rows of each cycle that temporary values have not resolved. Returns whether any was replaced. */

@@ -59,7 +59,9 @@ final class ReferenceTransfer {
         }
 
         Change createFirstChange() {
-            return createChange(storedImage, temporaryImage);
+            Change change = createChange(storedImage, temporaryImage);
+            change.isTemporary = true;
+            return change;
         }
 
         Change createSecondChange() {

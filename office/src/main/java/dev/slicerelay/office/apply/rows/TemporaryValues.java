@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Frees a row's unique values by updating it to values that no other row has or acquires. One instance serves one table.
@@ -32,10 +33,19 @@ final class TemporaryValues {
     private final BoundTable table;
     private final UniqueValues uniqueValues;
 
+    /** Whether all changed columns get temporary values, even if a unique index names some of them. */
+    private final boolean replacesAllColumns;
+
     /** The first attempt that succeeded for the previous part, or -1 if none did. */
     private int firstAttempt;
 
-    TemporaryValues(RowStatements statements, ChangeWriter writer, BoundTable table, UniqueValues uniqueValues) {
+    TemporaryValues(
+            RowStatements statements,
+            ChangeWriter writer,
+            BoundTable table,
+            UniqueValues uniqueValues,
+            boolean replacesAllColumns) {
+        this.replacesAllColumns = replacesAllColumns;
         this.statements = statements;
         this.writer = writer;
         this.table = table;
@@ -89,8 +99,11 @@ final class TemporaryValues {
         BitSet changed = update.findChangedColumns(table);
         table.getTable().keyColumns().forEach(changed::clear);
         BitSet indexed = selectUniqueColumns(table, changed);
+        IntStream.range(0, columns.size())
+                .filter(index -> !table.getWritableColumns().contains(index))
+                .forEach(indexed::clear);
         // The conflict may be in an expression index or an exclusion constraint, whose columns are unknown.
-        BitSet replaced = indexed.isEmpty() ? changed : indexed;
+        BitSet replaced = replacesAllColumns || indexed.isEmpty() ? changed : indexed;
         RandomGenerator random = new SplittableRandom(Hashing.addLong(Hashing.hashBytes(update.getImage()), attempt));
         Row stored = table.parseImage(update.getStoredImage());
         RowWriter image = new RowWriter(columns.size());
@@ -100,6 +113,8 @@ final class TemporaryValues {
                 image.addValue(stored, index);
             } else if (attempt == 0 && !local.getColumn(column.name()).notNull()) {
                 image.addNull();
+            } else if (attempt == 1 && column.sqlType().endsWith("range")) {
+                image.addString(column.sqlType().endsWith("multirange") ? "{}" : "empty");
             } else if (column.kind().isLong()) {
                 image.addLong(generateLong(column, stored.getLong(index), attempt, random));
             } else {
@@ -108,8 +123,18 @@ final class TemporaryValues {
         }
         Change temporary = new Change(update.table, update.key, image.finishRow());
         temporary.id = update.id;
+        temporary.isTemporary = true;
         temporary.storedImage = update.storedImage;
         return temporary;
+    }
+
+    /** Returns whether a local index may conflict in columns that no unique index names. An exclusion constraint's index is not unique. */
+    static boolean mayHaveUnknownConflicts(BoundTable table) {
+        return table.getLocal().indexes().stream()
+                .anyMatch(index -> !index.isRebuildable()
+                        && (!index.unique()
+                                || index.partial()
+                                || !table.getWritableColumns().containsAll(table.findColumns(index.columns()))));
     }
 
     /** Returns those of the {@code changed} columns that a unique index has. */

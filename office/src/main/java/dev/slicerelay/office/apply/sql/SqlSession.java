@@ -26,7 +26,8 @@ public final class SqlSession implements AutoCloseable {
     /** Opens a configured connection. */
     @FunctionalInterface
     public interface ConnectionFactory {
-        Connection openConnection() throws SQLException;
+        /** Closes {@code previous}, if any, also on a failure. */
+        Connection openConnection(@Nullable Connection previous) throws SQLException;
     }
 
     /** A consumer that uses a database. */
@@ -49,7 +50,7 @@ public final class SqlSession implements AutoCloseable {
     /** Opens a session that supports {@link #replaceConnection}. */
     public SqlSession(ConnectionFactory connectionFactory) throws SQLException {
         this.connectionFactory = connectionFactory;
-        connection = connectionFactory.openConnection();
+        connection = connectionFactory.openConnection(null);
     }
 
     /** Records that the server may have compiled functions for this connection with column types that no longer apply. */
@@ -64,11 +65,10 @@ public final class SqlSession implements AutoCloseable {
         return result;
     }
 
-    /** Closes the connection, which releases its locks, and opens another. If that fails, the session stays closed. */
+    /** Replaces the connection by a new one. If that fails, the session stays closed. */
     public void replaceConnection() throws SQLException {
         statements.clear();
-        connection.close();
-        connection = Objects.requireNonNull(connectionFactory).openConnection();
+        connection = Objects.requireNonNull(connectionFactory).openConnection(connection);
     }
 
     public Connection getConnection() {

@@ -27,6 +27,7 @@ final class SqliteTriggerGuard {
     private static final String FUNCTION_NAME = "_slicerelay_is_other_row";
     private static final String IGNORE_ROW = "SELECT RAISE(IGNORE)";
     private static final Pattern TRIGGER_HEADER = Pattern.compile("(?is)^.*?\\bBEGIN\\b");
+    private static final Pattern REPLACE_POLICY = Pattern.compile("(?i)\\bREPLACE\\b(?!\\s*\\()");
     private static final Pattern QUOTES = Pattern.compile("[\"'`]+");
 
     private final SqlSession session;
@@ -59,6 +60,11 @@ final class SqliteTriggerGuard {
                             .matcher(bodies)
                             .find()) {
                 guardTable(table, keys);
+                if (REPLACE_POLICY
+                        .matcher(bodies + " " + table.getLocal().definition())
+                        .find()) {
+                    guardReplacements(table);
+                }
             }
             if (table.getLocal().hasTriggers() && TableStatements.hasConflictClause(table.getLocal())) {
                 guardConflicts(table);
@@ -137,6 +143,47 @@ final class SqliteTriggerGuard {
                 oldRow,
                 changesReplicated,
                 "SELECT RAISE(ABORT, 'a local trigger changes a replicated column of another row')");
+    }
+
+    /**
+     * Aborts a write whose REPLACE has deleted another row, which fires no delete trigger. The rows that it may conflict with are listed
+     * before it, and must still exist afterwards.
+     */
+    private void guardReplacements(BoundTable bound) throws SQLException {
+        List<String> conflicts = session.queryList(
+                SqlText.loadResource("sqlite/conflict-conditions"),
+                result -> result.getString(1),
+                bound.getLocal().name().name());
+        if (conflicts.isEmpty()) {
+            return;
+        }
+        List<String> key =
+                SqlText.getColumnNames(bound.getTable(), bound.getTable().keyColumns());
+        String candidates = "_slicerelay_conflicts_" + bound.getIndex() + "_" + key.size();
+        String values = SqlText.joinRange(key.size(), ", ", index -> SqlText.OWN_PREFIX + index);
+        String row = formatRow("new", key);
+        String source = " FROM " + candidates + " WHERE _slicerelay_row = " + row;
+        session.executeSql("CREATE TEMP TABLE IF NOT EXISTS " + candidates + " (_slicerelay_row, " + values + ")");
+        session.executeSql("DELETE FROM " + candidates);
+        for (String event : List.of("INSERT", "UPDATE")) {
+            createTrigger(
+                    bound,
+                    "BEFORE " + event,
+                    "1",
+                    "DELETE" + source + "; INSERT INTO " + candidates + " SELECT " + row + ", "
+                            + SqlText.quoteNames(key)
+                            + " FROM main." + bound.getSqlName() + " WHERE (" + String.join(" OR ", conflicts)
+                            + ") AND NOT ("
+                            + formatEach(key, event.equals("INSERT") ? "# IS new.#" : "# IS old.#", " AND ") + ")");
+            createTrigger(
+                    bound,
+                    "AFTER " + event,
+                    "1",
+                    formatAbort("a local trigger replaces another row of the replicated table "
+                                    + bound.getLocal().name())
+                            + source + " AND NOT EXISTS (SELECT 1 FROM main." + bound.getSqlName() + " WHERE ("
+                            + SqlText.quoteNames(key) + ") IS (" + values + ")); DELETE" + source);
+        }
     }
 
     /** Discarding an action would leave an orphan, so it fails instead. It runs when the row's parent is already gone. */

@@ -1,6 +1,8 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.model.Schema;
@@ -10,6 +12,7 @@ import dev.slicerelay.testkit.Polling;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -228,6 +231,32 @@ class ColumnDependentsTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT twice, to_regclass('by_twice') FROM doubles"))
                 .containsExactly("10000000000|by_twice");
+    }
+
+    @Test
+    void secondOfficeGetsNoLockWhileTheFirstRecompilesItsTriggers() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite compiles triggers again after DDL");
+        migrateTable("item: id integer", "item|1");
+        office.addRefusal("item", "DELETE", "false");
+        FutureTask<Throwable> secondOffice = new FutureTask<>(() -> catchThrowable(() -> {
+            try (TestOffice second = new TestOffice(engine, office.getTarget())) {
+                second.getDatabase().getReport();
+            }
+        }));
+        Thread.ofPlatform().daemon().start(secondOffice);
+        await().pollInSameThread()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> secondOffice.isDone()
+                        || !office.queryRows(
+                                        "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'")
+                                .isEmpty());
+
+        migrateTable("item: id integer; size integer", "item|1|1");
+
+        assertThat(secondOffice)
+                .succeedsWithin(Duration.ofMinutes(1))
+                .asString()
+                .contains("another office process");
     }
 
     private void createFullTextIndex() throws SQLException {

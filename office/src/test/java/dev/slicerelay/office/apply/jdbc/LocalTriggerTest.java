@@ -1,8 +1,11 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +120,63 @@ class LocalTriggerTest extends OfficeTestBase {
         office.reconcileRows("product|1|1|1", "price|1|1|x");
 
         assertThat(office.queryRows("SELECT price_count FROM product")).containsExactly("1");
+    }
+
+    @Test
+    void parksARowWhoseTriggerReplacesAnotherRow() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.SQLITE, "PostgreSQL has no REPLACE");
+        office.executeSql("ALTER TABLE product ADD latest", "CREATE UNIQUE INDEX by_latest ON product (latest)");
+        addTrigger("price", "INSERT", "UPDATE OR REPLACE product SET latest = 1 WHERE id = new.product_id");
+
+        office.deliverChanges("+price|1|1", "+price|2|1");
+        office.deliverChanges("+price|3|2", "~product|2|1|1");
+
+        assertThat(office.queryRows("SELECT id, latest FROM product ORDER BY id"))
+                .containsExactly("1|1", "2|null");
+        assertThat(office.listExceptions()).containsExactly("PARKED price|3");
+    }
+
+    @Test
+    void keepsTheUpsertOfALocalColumn() throws SQLException {
+        office.executeSql("ALTER TABLE product ADD arrivals bigint DEFAULT 0");
+        addTrigger(
+                "price",
+                "INSERT",
+                "INSERT INTO product (id) VALUES (new.product_id) ON CONFLICT (id) DO UPDATE SET arrivals = 1");
+
+        office.deliverChanges("+price|1|1");
+
+        List<String> counts = office.queryRows("SELECT arrivals FROM product ORDER BY id");
+        KnownIssue.expectFailure(
+                "A trigger's upsert of a local column is discarded",
+                () -> assertThat(counts).containsExactly("1", "0"));
+    }
+
+    @Test
+    void parksRowsThatARuleRedirects() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES, "SQLite has no rules");
+        office.deliverChanges("+price|1|1");
+        office.executeSql(
+                "CREATE TABLE inbox AS TABLE price",
+                "CREATE RULE redirect_insert AS ON INSERT TO price DO INSTEAD INSERT INTO inbox VALUES (new.*)",
+                "CREATE RULE redirect_delete AS ON DELETE TO price DO INSTEAD DELETE FROM inbox WHERE id = old.id");
+
+        office.deliverChanges("+price|2|1");
+        office.deliverChanges("-price|1");
+
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED price|1", "PARKED price|2");
+    }
+
+    @Test
+    void parksARowWhoseTriggerNeedsTheStateOfAnotherSession() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES, "SQLite has no sequences");
+        office.executeSql("CREATE SEQUENCE batch");
+        addTrigger("price", "INSERT", "PERFORM currval('batch')");
+
+        office.deliverChanges("+price|1|1", "-product|2");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED price|1");
+        assertThat(office.queryRows("SELECT id FROM product")).containsExactly("1");
     }
 
     private void addTrigger(String table, String event, String statements) throws SQLException {

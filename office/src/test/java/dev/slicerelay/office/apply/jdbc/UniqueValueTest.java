@@ -124,6 +124,57 @@ class UniqueValueTest extends OfficeTestBase {
                 () -> assertThat(office.listExceptions()).isEmpty());
     }
 
+    @Test
+    void swapsValuesOfAnExpressionIndexWhileAnotherUniqueColumnChanges() throws SQLException {
+        office.deliverChanges("+item|1|1|a", "+item|2|2|b");
+        office.executeSql(
+                "CREATE UNIQUE INDEX by_slot ON item (slot)", "CREATE UNIQUE INDEX by_code ON item (lower(code))");
+        office.addRefusal("item", "UPDATE", "false");
+
+        office.deliverChanges("~item|1|11|b", "~item|2|12|a");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|11|b", "2|12|a");
+    }
+
+    @Test
+    void swapsValuesOnWhichAGeneratedColumnDepends() throws SQLException {
+        office.executeSql("CREATE TABLE item (id bigint PRIMARY KEY, slot integer UNIQUE,"
+                + " code text GENERATED ALWAYS AS (CAST(slot AS text)) STORED)");
+        office.addRefusal("item", "UPDATE", "false");
+        office.deliverChanges("+item|1|1|1", "+item|2|2|2");
+
+        office.deliverChanges("~item|1|2|2", "~item|2|1|1");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|2|2", "2|1|1");
+    }
+
+    @Test
+    void swapsRangesUnderAnExclusionConstraint() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES);
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; slot daterange"));
+        office.executeSql(
+                "CREATE TABLE item (id bigint PRIMARY KEY, slot daterange NOT NULL, EXCLUDE USING gist (slot WITH &&))");
+        office.deliverChanges("+item|1|[2024-01-01,2024-01-02)", "+item|2|[2024-01-02,2024-01-03)");
+
+        office.deliverChanges("~item|2|[2024-01-01,2024-01-02)", "~item|1|[2024-01-02,2024-01-03)");
+
+        assertThat(office.queryRows("SELECT id FROM item ORDER BY slot")).containsExactly("2", "1");
+    }
+
+    @Test
+    void parksADeferredConflictAlthoughTwoForeignKeysHaveOneName() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES);
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; parent_id bigint > item.id; slot integer"));
+        office.executeSql(
+                "CREATE TABLE item (id bigint PRIMARY KEY, parent_id bigint CONSTRAINT parent REFERENCES item DEFERRABLE, slot integer UNIQUE DEFERRABLE)",
+                "CREATE TABLE note (item_id bigint CONSTRAINT parent REFERENCES item)");
+        office.deliverChanges("+item|1|null|1");
+
+        office.deliverChanges("+item|2|null|1", "+item|3|4|3", "+item|4|3|4");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED item|2");
+    }
+
     private void createFullTable() throws SQLException {
         office.executeSql(
                 "CREATE TABLE item (id bigint PRIMARY KEY, slot integer NOT NULL UNIQUE CHECK (slot >= 0 AND slot < "
