@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's blocking connection to a relay. One thread may read while another writes, and any thread may close it. */
 public final class FrameSocket implements AutoCloseable {
+    /** A shorter part of a chunk is not worth continuing. */
+    private static final int MIN_PREFIX_BYTES = 8 * 1024;
+
     private final CountingSocket socket;
     private final InputStream input;
     private final OutputStream output;
     private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
 
     private @Nullable ByteBuffer body;
+    private @Nullable InterruptedChunk offeredChunk;
     private long silenceMillis;
     private @Nullable RateLimiter rateLimiter;
 
@@ -32,6 +36,19 @@ public final class FrameSocket implements AutoCloseable {
     /** Limits the rate of later reads. The delays do not count as silence. */
     public void setRateLimiter(@Nullable RateLimiter limiter) {
         rateLimiter = limiter;
+    }
+
+    /** Asks the relay to omit the bytes of {@code chunk} if it sends them again. It must precede Hello. */
+    public void offerChunk(InterruptedChunk chunk) throws IOException {
+        offeredChunk = chunk;
+        writeMessage(chunk.describePrefix());
+    }
+
+    /** Returns what the next connection should pass to {@link #offerChunk}, or null. No read may follow. */
+    public @Nullable InterruptedChunk getInterruptedChunk() {
+        return body != null && body.position() >= MIN_PREFIX_BYTES && body.get(0) == MessageCodec.CHUNK_TYPE
+                ? new InterruptedChunk(body)
+                : offeredChunk;
     }
 
     /** Several threads may call this, except for a chunk, which takes two writes. */
@@ -74,7 +91,16 @@ public final class FrameSocket implements AutoCloseable {
                 return null;
             }
             body = null;
-            return MessageCodec.decodeMessage(bytes);
+            Message message = MessageCodec.decodeMessage(bytes);
+            if (message instanceof Message.ChunkContinuation && offeredChunk != null) {
+                body = offeredChunk.getBody();
+                offeredChunk = null;
+                return pollMessage(timeoutMillis);
+            }
+            if (endsOffer(message)) {
+                offeredChunk = null;
+            }
+            return message;
         } catch (SocketTimeoutException _) {
             silenceMillis = timeoutMillis + (socket.getReceivedByteCount() == previousByteCount ? silenceMillis : 0);
             return null;
@@ -99,6 +125,13 @@ public final class FrameSocket implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns whether {@code message} shows that the offered chunk is not needed, or that the relay knows no offers. */
+    private static boolean endsOffer(Message message) {
+        return message instanceof Message.Commit
+                || (message instanceof Message.Rejection rejection
+                        && rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR);
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // Both buffers come from ByteBuffer.allocate.

@@ -178,6 +178,18 @@ public sealed interface Message {
             implements Message {}
 
     /**
+     * Precedes Hello if the previous connection ended within a chunk.
+     *
+     * @param frameLength the length of the body of the chunk's frame
+     * @param byteCount how many bytes of that body the office has
+     * @param digest the {@link Token#computeDigest} of those bytes
+     */
+    record ChunkPrefix(int frameLength, int byteCount, String digest) implements Message {}
+
+    /** Replaces the bytes of a chunk's frame that {@link ChunkPrefix} describes. The rest of that frame follows it. */
+    record ChunkContinuation() implements Message {}
+
+    /**
      * Completes a delivery.
      *
      * @param to equals the delivery's start position in a repair of an idle office, and is {@link Position#NONE} if the

@@ -11,6 +11,8 @@ import dev.slicerelay.protocol.Message.AdminRequest;
 import dev.slicerelay.protocol.Message.AdminResponse;
 import dev.slicerelay.protocol.Message.Begin;
 import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.Message.ChunkContinuation;
+import dev.slicerelay.protocol.Message.ChunkPrefix;
 import dev.slicerelay.protocol.Message.Commit;
 import dev.slicerelay.protocol.Message.ComparisonPage;
 import dev.slicerelay.protocol.Message.ComparisonRequest;
@@ -42,6 +44,8 @@ public final class MessageCodec {
 
     /** The largest body that an office accepts from a relay. */
     static final int MAX_RELAY_FRAME_BYTES = ChunkCodec.MAX_DECODED_BYTES + 1024 * 1024;
+
+    static final int CHUNK_TYPE = 9;
 
     private MessageCodec() {}
 
@@ -80,6 +84,8 @@ public final class MessageCodec {
                 writeChunkHeader(output, m);
                 output.writeRaw(m.payload(), 0, m.payload().length);
             }
+            case ChunkPrefix m -> writeFields(output, 21, m.frameLength(), m.byteCount(), m.digest());
+            case ChunkContinuation _ -> writeFields(output, 22);
             case Commit m -> writeFields(output, 10, m.to(), m.officeAbsent());
             case Ack m -> writeFields(output, 11, m.report());
             case Status m -> writeFields(output, 12, m.report());
@@ -162,7 +168,7 @@ public final class MessageCodec {
             case 6 -> new Rejection(input.readEnum(Rejection.Reason.values()), input.readString());
             case 7 -> new Heartbeat(input.readBoolean());
             case 8 -> new Begin(readPosition(input), input.readVarint(), readCount(input), input.readVarint());
-            case 9 ->
+            case CHUNK_TYPE ->
                 new Chunk(
                         readCount(input),
                         input.readEnum(Operation.values()),
@@ -184,6 +190,8 @@ public final class MessageCodec {
             case 18 -> new EndComparison(input.readVarint());
             case 19 -> new NewSchema(SchemaCodec.decodeSchema(input.readBytes()));
             case 20 -> new FreshnessCheck(input.readVarint());
+            case 21 -> new ChunkPrefix(readCount(input), readCount(input), input.readString());
+            case 22 -> new ChunkContinuation();
             default -> throw new MalformedDataException("unknown message type " + type);
         };
     }
@@ -199,7 +207,13 @@ public final class MessageCodec {
         Optional<byte[]> changedColumns =
                 Optional.ofNullable(chunk.changedColumns()).map(BitSet::toByteArray);
         writeFields(
-                output, 9, chunk.table(), chunk.operation(), changedColumns, chunk.rowCount(), chunk.payload().length);
+                output,
+                CHUNK_TYPE,
+                chunk.table(),
+                chunk.operation(),
+                changedColumns,
+                chunk.rowCount(),
+                chunk.payload().length);
     }
 
     private static void writeFields(ByteWriter output, Object... fields) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,8 +67,17 @@ public record Token(String officeId, long installationId, String secret, String 
 
     /** Returns the SHA-256 hash of a secret or certificate in hexadecimal. */
     public static String computeDigest(byte[] bytes) {
+        return computeDigest(ByteBuffer.wrap(bytes));
+    }
+
+    /** Returns the digest of the concatenation of {@code parts}, which it consumes. */
+    public static String computeDigest(ByteBuffer... parts) {
         try {
-            return HEX.formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            for (ByteBuffer part : parts) {
+                digest.update(part);
+            }
+            return HEX.formatHex(digest.digest());
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

@@ -170,6 +170,8 @@ class CodecTest {
                 new Message.Begin(position, generateLong(random), Integer.MAX_VALUE, generateLong(random)),
                 new Message.Chunk(3, Operation.UPDATE, BitSet.valueOf(generateBytes(random)), 5, generateBytes(random)),
                 new Message.Chunk(0, Operation.DELETE, null, 0, new byte[0]),
+                new Message.ChunkPrefix(Integer.MAX_VALUE, random.nextInt(Integer.MAX_VALUE), "digest"),
+                new Message.ChunkContinuation(),
                 new Message.Commit(position),
                 new Message.Commit(position, true),
                 new Message.Ack(report),

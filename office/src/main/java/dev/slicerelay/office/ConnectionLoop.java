@@ -9,6 +9,7 @@ import dev.slicerelay.office.RelaySelector.DisconnectCause;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.InterruptedChunk;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.RateLimiter;
 import dev.slicerelay.protocol.Token;
@@ -37,6 +38,7 @@ final class ConnectionLoop {
     private final CountDownLatch stopSignal;
     private final RelaySelector selector;
     private String loggedFailure = "";
+    private @Nullable InterruptedChunk interruptedChunk;
 
     ConnectionLoop(
             List<Endpoint> relays,
@@ -74,6 +76,9 @@ final class ConnectionLoop {
                 ProbeConnections probeConnections = new ProbeConnections()) {
             selector.onConnected(relay, new SocketProber(tokenFile, probeConnections));
             connection.socket().setRateLimiter(rateLimiter);
+            if (interruptedChunk != null) {
+                connection.socket().offerChunk(interruptedChunk);
+            }
             sendHello(connection, link);
             link.startWriter();
             do {
@@ -92,6 +97,8 @@ final class ConnectionLoop {
         } catch (RuntimeException e) {
             handleLocalFailure(e);
             return DisconnectCause.LOCAL_FAILURE;
+        } finally {
+            interruptedChunk = connection.socket().getInterruptedChunk();
         }
     }
 

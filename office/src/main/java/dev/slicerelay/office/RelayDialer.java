@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import static dev.slicerelay.office.HandshakeTimeouts.MAX_TIMEOUT_MILLIS;
 import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
 
 import dev.slicerelay.io.Backoff;
@@ -29,10 +30,9 @@ final class RelayDialer implements FailoverPolicy.Prober {
     /** Short enough to skip a paused relay during a failover. It doubles for a slow link or an overloaded machine. */
     private static final int INITIAL_TIMEOUT_MILLIS = 1_500;
 
-    private static final int MAX_TIMEOUT_MILLIS = 6_000;
     private static final int STICKY_TIMEOUT_FACTOR = 3;
 
-    private final TlsClient tls;
+    private final HandshakeTimeouts timeouts;
 
     /** The last logged failure of each relay, so that endless retries do not fill the log. */
     private final Map<Endpoint, String> loggedFailures = new ConcurrentHashMap<>();
@@ -40,7 +40,7 @@ final class RelayDialer implements FailoverPolicy.Prober {
     record RelayConnection(Endpoint relay, FrameSocket socket) {}
 
     RelayDialer(String fingerprint, @Nullable HttpProxy proxy) {
-        tls = new TlsClient(fingerprint, proxy);
+        timeouts = new HandshakeTimeouts(new TlsClient(fingerprint, proxy));
     }
 
     /** Connects to the first reachable relay of {@code candidates}, or to {@code sticky} if that is then reachable. */
@@ -113,7 +113,7 @@ final class RelayDialer implements FailoverPolicy.Prober {
 
     private Optional<RelayConnection> openConnection(Endpoint relay, int timeoutMillis) {
         try {
-            FrameSocket socket = tls.connect(relay, timeoutMillis);
+            FrameSocket socket = timeouts.connect(relay, timeoutMillis);
             loggedFailures.remove(relay);
             return Optional.of(new RelayConnection(relay, socket));
         } catch (IOException e) {
@@ -126,11 +126,12 @@ final class RelayDialer implements FailoverPolicy.Prober {
     }
 
     /** Returns the answer, and passes the connection to {@code releaser}. Without an answer, closes the connection. */
-    private static Optional<Boolean> probeRelay(
+    private Optional<Boolean> probeRelay(
             RelayConnection connection, Message.Probe probe, int timeoutMillis, Consumer<RelayConnection> releaser) {
         try {
             connection.socket().writeMessage(probe);
-            if (connection.socket().readMessage(timeoutMillis) instanceof Message.Heartbeat(boolean ready)) {
+            if (connection.socket().readMessage(timeouts.getTimeout(connection.relay(), timeoutMillis))
+                    instanceof Message.Heartbeat(boolean ready)) {
                 releaser.accept(connection);
                 return Optional.of(ready);
             }

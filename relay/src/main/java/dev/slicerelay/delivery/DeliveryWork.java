@@ -31,11 +31,11 @@ sealed interface DeliveryWork extends AutoCloseable {
     }
 
     /** Records the reconnection {@code hello}, and returns whether the {@link ResumeTimer} has expired. */
-    default boolean isAbandoned(Message.Hello hello, long nowNanos) {
+    default boolean isAbandoned(Message.Hello hello, int chunkPrefixBytes, long nowNanos) {
         return switch (this) {
             case None _ -> false;
             case Comparing comparing -> comparing.reconciliation().isAbandoned(nowNanos);
-            case Sending sending -> sending.transfer().isAbandoned(hello, nowNanos);
+            case Sending sending -> sending.transfer().isAbandoned(hello, chunkPrefixBytes, nowNanos);
         };
     }
 

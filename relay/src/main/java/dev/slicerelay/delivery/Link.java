@@ -19,6 +19,11 @@ public interface Link extends Executor {
     /** Returns a number that grows with any byte from the peer, also within a message. */
     long getReadCount();
 
+    /** Returns how many bytes of an interrupted chunk the peer had when it connected. Any thread may call this. */
+    default int getChunkPrefixBytes() {
+        return 0;
+    }
+
     /** Stops or resumes reading from the peer. */
     void setReading(boolean reading);
 

@@ -109,7 +109,7 @@ final class Session implements Link.Listener {
     }
 
     private DeliveryWork closeIfAbandoned(DeliveryWork work) {
-        if (!work.isAbandoned(hello, nanoClock.getAsLong())) {
+        if (!work.isAbandoned(hello, link.getChunkPrefixBytes(), nanoClock.getAsLong())) {
             return work;
         }
         work.close();

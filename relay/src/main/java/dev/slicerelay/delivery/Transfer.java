@@ -135,12 +135,12 @@ final class Transfer implements AutoCloseable {
     }
 
     /** See {@link DeliveryWork#isAbandoned}. An office that has every chunk and fails to apply them makes no progress. */
-    boolean isAbandoned(Message.Hello hello, long nowNanos) {
+    boolean isAbandoned(Message.Hello hello, int chunkPrefixBytes, long nowNanos) {
         boolean failsToApply = isPlanSent()
                 && hello.spooledChunkCount() == cursors.size() - 1
                 && !hello.report().error().isEmpty();
-        return resumeTimer.isExpired(
-                hello.transferId() == id && !failsToApply ? hello.spooledChunkCount() : 0, nowNanos);
+        long progress = ((long) hello.spooledChunkCount() << Integer.SIZE) + chunkPrefixBytes;
+        return resumeTimer.isExpired(hello.transferId() == id && !failsToApply ? progress : 0, nowNanos);
     }
 
     /** Returns whether a reconciliation planned this transfer. */

@@ -14,6 +14,7 @@ final class ChannelLink implements Link {
     private final Channel channel;
     private final OutboundQueue outbound;
     private long readCount;
+    private volatile int chunkPrefixBytes;
     private boolean closed;
 
     ChannelLink(Channel channel, PayloadFiles payloadFiles) {
@@ -54,6 +55,16 @@ final class ChannelLink implements Link {
     @Override
     public long getReadCount() {
         return readCount;
+    }
+
+    @Override
+    public int getChunkPrefixBytes() {
+        return chunkPrefixBytes;
+    }
+
+    void setChunkPrefix(Message.ChunkPrefix prefix) {
+        chunkPrefixBytes = prefix.byteCount();
+        outbound.setChunkPrefix(prefix);
     }
 
     /** Continues a large chunk after the channel has become writable. */

@@ -64,7 +64,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         } else if (listener != null) {
             listener.onMessage(message);
         } else if (!opened) {
-            opened = !(message instanceof Message.Probe);
+            opened = !(message instanceof Message.Probe || message instanceof Message.ChunkPrefix);
             handleOpeningMessage(message);
         } else if (!(message instanceof Message.Heartbeat)) {
             throw new MalformedDataException("unexpected " + message.getClass().getSimpleName() + " before Welcome");
@@ -117,6 +117,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     private void handleOpeningMessage(Message message) {
         switch (message) {
             case Message.Probe probe -> answerProbe(probe);
+            case Message.ChunkPrefix prefix -> link.setChunkPrefix(prefix);
             case Message.Hello hello
             when hello.relayId() != Message.Hello.ANY_RELAY && hello.relayId() != sessions.getRelayId() ->
                 link.rejectConnection(Reason.OTHER_RELAY, "the office requires another relay process");

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  * an equal payload, so a row for the whole fleet is stored once. Thread-safe.
  */
 final class PayloadFiles {
-    private static final int BLOCK_BYTES = 64 * 1024;
+    static final int BLOCK_BYTES = 64 * 1024;
 
     private final Path directory;
     private final Map<Fingerprint, PayloadFile> files = new ConcurrentHashMap<>();

@@ -1,6 +1,5 @@
 package dev.slicerelay.system;
 
-import static dev.slicerelay.system.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.CommandResult;
@@ -10,13 +9,10 @@ import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
-import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.RelayProcess;
-import dev.slicerelay.testkit.TcpProxy;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,37 +78,6 @@ class KnownIssuesTest {
             CommandResult.run(List.of("sh", "-c", "kill -CONT $0", pid)).requireSuccess();
         }
         fixture.awaitExactSlices();
-    }
-
-    @Test
-    void interruptedRowIsSentFromItsStart() {
-        TcpProxy link = cluster.startProxy(relay.getPort());
-        startOffice(DatabaseKind.SQLITE, link.getAddress());
-        long startByteCount = link.getDownstreamByteCount();
-        link.blackholeAfter(3_000_000);
-        source.execute(
-                "UPDATE price SET body = (SELECT string_agg(sha256(int4send(n)), '') FROM generate_series(1, 125000) n)");
-        Polling.waitUntil("three quarters of the row", TIMEOUT, link::isBlackholed);
-        link.dropConnections();
-        link.heal();
-        fixture.awaitExactSlices();
-
-        KnownIssue.expectFailure(
-                "A large row on a link that breaks",
-                () -> assertThat(link.getDownstreamByteCount() - startByteCount).isLessThan(6_000_000));
-    }
-
-    @Test
-    void officeNeverConnectsOverLongRoundTrip() {
-        fixture.allowWarning("Cannot connect to relay");
-        TcpProxy link = cluster.startProxy(relay.getPort());
-        OfficeProcess office = startOffice(DatabaseKind.SQLITE, link.getAddress());
-        office.stop();
-        link.setDelay(Duration.ofMillis(3_500));
-        source.execute("DELETE FROM price");
-        office.start();
-
-        expectStall("A round trip above 6 seconds");
     }
 
     private OfficeProcess startOffice(DatabaseKind kind, String address) {
