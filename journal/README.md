@@ -236,3 +236,25 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [`status` did not show two pauses of a pending change](bug-status-omits-pending-pauses.md)
 - [A migration beside an unrelated `pg_restore` stopped all deliveries](bug-unrelated-restore-stops-deliveries.md)
 - [A row with no UTF-8 form stayed parked without that column](bug-untranslatable-column-removed.md)
+- [A local composite column lost its values to a replicated column of its name](bug-composite-local-column.md)
+- [A unique expression index stopped the drop of its column](bug-dropped-column-index-stall.md)
+- [A job that dropped and added a foreign key restarted every transfer](bug-dropped-key-restarts-transfer.md)
+- [An erasure made an audit fail](bug-erasure-fails-audit.md)
+- [Forced row security stops an office](bug-forced-row-security-stall.md)
+- [A dropped or retyped column left a full-text index inconsistent](bug-full-text-index-stale.md)
+- [An inheritance child of a replicated table stopped an office](bug-inheritance-child.md)
+- [A large row never arrived over a link that broke sooner](bug-interrupted-large-row.md)
+- [`ledger` omitted a removed table that an office still held](bug-ledger-omits-removed-table.md)
+- [A change of type removed a local collation](bug-local-collation-lost.md)
+- [A dropped unique key kept parking rows after its local foreign key was gone](bug-obsolete-unique-index.md)
+- [Replicated references did not follow a renumbered key](bug-renumbered-references.md)
+- [A generated column and a trigger stayed with a replaced column](bug-replaced-column-generated.md)
+- [A retained row is converted by a plain cast](bug-retained-value-rounded.md)
+- [Retyping a referenced unique column orphaned local rows in SQLite](bug-retyped-reference-orphan.md)
+- [An added column stopped an office that uses the row type of its table](bug-row-type-column-stall.md)
+- [An office never connected over a round trip above 6 seconds](bug-slow-handshake.md)
+- [A PL/pgSQL trigger kept the old type of a column](bug-stale-trigger-plan.md)
+- [A view on a text key stopped an office when the key changed its type](bug-view-on-retyped-text-key.md)
+- [Checks that had been eased, and unexplained failures](restored-checks.md)
+- [Behind a balancer, the dry run reached no office](bug-dry-run-behind-balancer.md)
+- [Relays returned to a former primary that came first in the URL](bug-former-primary-first-in-url.md)

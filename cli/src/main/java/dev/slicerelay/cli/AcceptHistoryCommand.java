@@ -61,6 +61,7 @@ final class AcceptHistoryCommand extends SourceCommand {
     }
 
     private int acceptHistory(Source source) throws SQLException, InterruptedException {
+        source.requireOnePrimary();
         SecurityStore security = new SecurityStore(source);
         try (Progress _ = startProgress("Accepting the history")) {
             if (newInstallation) {

@@ -88,7 +88,17 @@ public final class PostgresUrl {
 
     /** Returns the hosts and database as a JDBC URL. All other settings are in {@link #properties}. */
     public String jdbcUrl() {
-        return "jdbc:postgresql://" + location;
+        return formatJdbcUrl(listHosts());
+    }
+
+    /** Returns {@link #jdbcUrl} with {@code hosts}, which are elements of {@link #listHosts}. */
+    public String formatJdbcUrl(List<String> hosts) {
+        return "jdbc:postgresql://" + String.join(",", hosts) + location.substring(location.indexOf('/'));
+    }
+
+    /** Returns each host with its port. */
+    public List<String> listHosts() {
+        return List.of(location.substring(0, location.indexOf('/')).split(",", -1));
     }
 
     /** Returns a new copy of the driver properties, including the user and password. */

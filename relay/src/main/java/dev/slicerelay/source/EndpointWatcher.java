@@ -25,7 +25,7 @@ public final class EndpointWatcher implements AutoCloseable {
         try {
             while (!closed.await(INTERVAL_SECONDS, TimeUnit.SECONDS)) {
                 try {
-                    source.openConnection().close();
+                    source.checkServer();
                 } catch (SQLException e) {
                     LOG.debug("Cannot check the source's address; open connections stay in use", e);
                 }

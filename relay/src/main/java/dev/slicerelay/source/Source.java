@@ -28,6 +28,7 @@ public final class Source implements AutoCloseable {
     private final PostgresUrl url;
     private final Properties properties;
     private final boolean readOnly;
+    private final HostRanking hosts;
     private final HikariDataSource pool = new HikariDataSource();
     private final ServerAffinity affinity = new ServerAffinity();
     private volatile boolean connectedOnce;
@@ -45,6 +46,7 @@ public final class Source implements AutoCloseable {
         properties.putIfAbsent("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
         properties.putIfAbsent("socketTimeout", Integer.toString(SOCKET_TIMEOUT_SECONDS));
         properties.putIfAbsent("targetServerType", "preferPrimary");
+        hosts = new HostRanking(url, properties);
         pool.setPoolName("source");
         pool.setDataSource(new PGSimpleDataSource() {
             @Override
@@ -105,14 +107,26 @@ public final class Source implements AutoCloseable {
         }
     }
 
+    /** Throws {@link ConfigurationException} if the URL lists two writable servers, and nothing shows which is the source. */
+    public void requireOnePrimary() {
+        hosts.requireOnePrimary();
+    }
+
+    /** Ends all connections if the URL now denotes another server. */
+    void checkServer() throws SQLException {
+        hosts.updateRanking();
+        openConnection().close();
+    }
+
     private Connection createSession() throws SQLException {
-        Connection connection = DriverManager.getConnection(url.jdbcUrl(), properties);
+        String jdbcUrl = hosts.getJdbcUrl();
+        Connection connection = DriverManager.getConnection(jdbcUrl, properties);
         try {
             if (readOnly) {
                 connection.setAutoCommit(false);
                 Sql.executeScript(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
             } else if (!connectedOnce) {
-                SessionProbe.requireOwnSession(connection, url.jdbcUrl(), properties);
+                SessionProbe.requireOwnSession(connection, jdbcUrl, properties);
             }
             Sql.executeScript(connection, SESSION_SETTINGS);
             if (!readOnly) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.system;
 
+import static dev.slicerelay.system.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.CommandResult;
@@ -9,10 +10,12 @@ import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.RelayProcess;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,24 @@ class KnownIssuesTest {
             CommandResult.run(List.of("sh", "-c", "kill -CONT $0", pid)).requireSuccess();
         }
         fixture.awaitExactSlices();
+    }
+
+    @Test
+    void localTriggerDelaysLargeChange() {
+        Database office =
+                startOffice(DatabaseKind.POSTGRESQL, relay.getAddress()).getDatabase();
+        office.execute("""
+                CREATE FUNCTION process_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.01); RETURN NEW; END';
+                CREATE TRIGGER process_price BEFORE INSERT ON price FOR EACH ROW EXECUTE FUNCTION process_price()""");
+        long startNanos = System.nanoTime();
+        source.execute("INSERT INTO price SELECT n, 1, '' FROM generate_series(2, 6100) n");
+        Polling.waitUntil(
+                "the rows", TIMEOUT.multipliedBy(3), () -> office.queryLong("SELECT count(*) FROM price") == 6100);
+
+        KnownIssue.expectFailure(
+                "Some large changes exceed 60 seconds",
+                () -> assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                        .isLessThan(Duration.ofSeconds(60)));
     }
 
     private OfficeProcess startOffice(DatabaseKind kind, String address) {

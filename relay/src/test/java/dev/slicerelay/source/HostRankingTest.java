@@ -1,0 +1,79 @@
+package dev.slicerelay.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.capture.Installer;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.testkit.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A URL lists a former primary before its promoted standby. */
+class HostRankingTest {
+    @AutoClose
+    private final PostgresServer former = PostgresServer.start();
+
+    @AutoClose
+    private final PostgresServer standby = former.startStandby();
+
+    @AutoClose
+    private final Source source = openSource(former, standby);
+
+    @BeforeEach
+    void installSource() throws SQLException {
+        former.createDatabase("source").execute("CREATE TABLE branch (id int PRIMARY KEY)");
+        new Installer(source)
+                .install(RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"), List.of());
+        standby.awaitReplay(former);
+    }
+
+    @Test
+    void staysWithPromotedServerWhenFormerPrimaryBoots() throws SQLException {
+        former.crash();
+        standby.promote();
+        assertServer(source, standby);
+
+        former.restart();
+
+        assertServer(source, standby);
+    }
+
+    @Test
+    void leavesWritableServerOnlyForLaterAcceptance() throws SQLException {
+        standby.promote();
+        assertServer(source, former);
+        assertThatThrownBy(source::requireOnePrimary)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining(standby.getPort() + " are writable");
+
+        try (Source promoted = openSource(standby, standby)) {
+            promoted.requireOnePrimary();
+            new Installer(promoted).acceptHistory();
+        }
+
+        assertServer(source, standby);
+        try (Source command = openSource(former, standby)) {
+            command.requireOnePrimary();
+            assertServer(command, standby);
+        }
+    }
+
+    private static Source openSource(PostgresServer first, PostgresServer second) {
+        // By default, the driver skips a failed host for 10 s.
+        return Source.open("jdbc:postgresql://127.0.0.1:" + first.getPort() + ",127.0.0.1:" + second.getPort()
+                + "/source?user=postgres&hostRecheckSeconds=0");
+    }
+
+    private static void assertServer(Source source, PostgresServer expected) throws SQLException {
+        source.checkServer();
+        try (Connection connection = source.openConnection()) {
+            assertThat(Sql.queryLong(connection, "SELECT inet_server_port()")).isEqualTo(expected.getPort());
+        }
+    }
+}
