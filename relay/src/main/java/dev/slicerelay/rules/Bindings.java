@@ -56,7 +56,7 @@ record Bindings(
         Map<Long, Double> maxRemovalPercents,
         Map<String, SortedSet<Integer>> officeColumnParents,
         @Nullable BoundOfficeId officeId) {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     Bindings {
@@ -119,7 +119,7 @@ record Bindings(
             JsonNode tree = MAPPER.readTree(json);
             return switch (tree.path("version").asInt()) {
                 case 1 -> migrateVersion1(tree);
-                case 2 -> MAPPER.treeToValue(migrateVersion2((ObjectNode) tree), Bindings.class);
+                case 2, 3 -> MAPPER.treeToValue(addMissingFields((ObjectNode) tree), Bindings.class);
                 case VERSION -> MAPPER.treeToValue(tree, Bindings.class);
                 default ->
                     throw new ConfigurationException(
@@ -154,12 +154,14 @@ record Bindings(
         return tableIds;
     }
 
-    private static ObjectNode migrateVersion2(ObjectNode tree) {
-        tree.put("version", VERSION).putObject("predicates");
+    private static ObjectNode addMissingFields(ObjectNode tree) {
+        tree.put("version", VERSION).withObjectProperty("predicates");
         for (JsonNode table : tree.path("tables")) {
             table.withObjectProperty("droppedColumnNames");
             table.withObjectProperty("excludedTables");
             table.withArrayProperty("omittedColumnIds");
+            table.withObjectProperty("unfollowedKeys");
+            table.path("exclusions").forEach(exclusion -> exclusion.withObjectProperty("namesByTable"));
         }
         return tree;
     }
@@ -220,6 +222,7 @@ record Bindings(
      *
      * @param foreignKeys for each parent table, the referencing columns of the key that a rule without via uses
      * @param unfollowedKeyNames the constraints that {@code follow: false} has covered since init
+     * @param unfollowedKeys every key that each such entry has covered since it was installed, by the ids of its columns and parent
      * @param droppedColumnNames the names that each dropped column has had since init
      * @param excludedTables the last known name of each relation that {@code exclude: true} has covered, by its object id
      * @param omittedColumnIds the columns that include_columns omitted at init
@@ -230,6 +233,7 @@ record Bindings(
             Map<String, BoundExclusion> exclusions,
             Map<String, List<Integer>> foreignKeys,
             Set<String> unfollowedKeyNames,
+            Map<String, List<Reference>> unfollowedKeys,
             Map<String, List<String>> droppedColumnNames,
             Map<Long, String> excludedTables,
             SortedSet<Integer> omittedColumnIds) {
@@ -242,6 +246,7 @@ record Bindings(
                     new TreeSet<>(),
                     new TreeMap<>(),
                     new TreeMap<>(),
+                    new TreeMap<>(),
                     new TreeSet<>());
         }
     }
@@ -251,10 +256,11 @@ record Bindings(
      *
      * @param names every name that one of {@code attributes} has had since init
      * @param attributes may belong to a table that has been replaced
+     * @param namesByTable the last known names of {@code attributes}, by that of their table. A dump preserves only these.
      */
-    record BoundExclusion(Set<String> names, List<Attribute> attributes) {
+    record BoundExclusion(Set<String> names, List<Attribute> attributes, Map<String, Set<String>> namesByTable) {
         static BoundExclusion createEmpty() {
-            return new BoundExclusion(new TreeSet<>(), new ArrayList<>());
+            return new BoundExclusion(new TreeSet<>(), new ArrayList<>(), new TreeMap<>());
         }
     }
 

@@ -24,12 +24,14 @@ import java.util.stream.Stream;
 final class DeclaredReferences {
     private final NameResolver resolver;
     private final Bindings previous;
+    private final UnfollowedKeys unfollowedKeys;
     /** Entries with the same ends are one reference, which a row holds if it passes any of their predicates. */
     private final Map<Reference, List<ReferenceEntry>> declarations = new LinkedHashMap<>();
 
     private final Map<Reference, Integer> unfollowedLines = new HashMap<>();
 
-    DeclaredReferences(NameResolver resolver, Bindings previous) {
+    DeclaredReferences(NameResolver resolver, Identities identities, Bindings previous) {
+        unfollowedKeys = new UnfollowedKeys(resolver, identities, previous);
         this.previous = previous;
         this.resolver = resolver;
     }
@@ -43,13 +45,12 @@ final class DeclaredReferences {
                     .filter(child -> isApproved.test(child.id()))
                     .ifPresent(child -> {
                         requireBaseTable(child, entry);
-                        resolveColumns(entry.table(), entry.columns()).ifPresent(columnIds -> {
-                            if (entry.follows()) {
-                                declareReference(entry, child, columnIds);
-                            } else {
-                                unfollowKeys(entry, child, columnIds);
-                            }
-                        });
+                        Optional<List<Integer>> columnIds = resolveColumns(entry.table(), entry.columns());
+                        if (entry.follows()) {
+                            columnIds.ifPresent(ids -> declareReference(entry, child, ids));
+                        } else {
+                            unfollowKeys(entry, child, columnIds.orElse(List.of()));
+                        }
                     }));
         }
     }
@@ -160,22 +161,24 @@ final class DeclaredReferences {
         }
     }
 
-    /** A foreign key stays unfollowed when another column takes the name of its column. */
+    /** {@code columnIds} is empty if a column of {@code entry} has been dropped. */
     private void unfollowKeys(ReferenceEntry entry, SourceTable child, List<Integer> columnIds) {
+        if (columnIds.isEmpty()) {
+            unfollowedKeys.requireCounterparts(entry, child);
+        }
         Name parentName = entry.parent();
+        String entryId = columnIds.stream().sorted().toList().toString();
         Predicate<Reference> matches = key ->
                 key.childId() == child.id() && Set.copyOf(key.childColumnIds()).equals(Set.copyOf(columnIds));
         if (parentName != null) {
             Optional<Long> parentId = resolver.resolveUnlessDropped(parentName).map(SourceTable::id);
             matches = matches.and(key -> parentId.equals(Optional.of(key.parentId())));
+            entryId += parentId.orElse(0L);
         }
-        Set<String> formerNames = resolver.findBinding(entry.table(), child)
-                .filter(_ -> resolver.followsBindings())
-                .map(Bindings.BoundTable::unfollowedKeyNames)
-                .orElse(Set.of());
-        List<Reference> keys = child.references().stream()
-                .filter(matches.or(key -> formerNames.contains(key.name())))
-                .toList();
+        List<Reference> keys = unfollowedKeys.bindKeys(
+                entry.table(),
+                entryId,
+                child.references().stream().filter(matches).toList());
         if (child.references().stream().noneMatch(matches)) {
             keys = Stream.concat(keys.stream(), declarations.keySet().stream().filter(matches))
                     .toList();
@@ -189,10 +192,7 @@ final class DeclaredReferences {
                                     .map(key -> child.getColumnNames(key.childColumnIds())
                                             .toString())));
         }
-        for (Reference key : keys) {
-            unfollowedLines.putIfAbsent(key, entry.line());
-            resolver.getCurrentBinding(entry.table()).unfollowedKeyNames().add(key.name());
-        }
+        keys.forEach(key -> unfollowedLines.putIfAbsent(key, entry.line()));
     }
 
     /** Returns the id of each of {@code names}, unless one has been dropped. */

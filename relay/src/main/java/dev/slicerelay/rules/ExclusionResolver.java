@@ -10,8 +10,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Resolves the entries under {@code tables}. An exclusion fails closed: it covers every column that has had its name
@@ -173,11 +175,24 @@ final class ExclusionResolver {
     }
 
     private Optional<BoundExclusion> findPreviousExclusion(Name tableName, String key) {
-        return resolver.findPreviousBinding(tableName)
-                .map(binding -> binding.exclusions().get(key));
+        return resolver.listPreviousBindings(tableName).stream()
+                .flatMap(binding -> Stream.ofNullable(binding.exclusions().get(key)))
+                .findFirst();
+    }
+
+    private static Stream<TableColumn> findColumns(SourceTable table, Set<String> names) {
+        return table.columns().stream()
+                .filter(column -> names.contains(column.name()))
+                .map(column -> new TableColumn(table, column));
     }
 
     private List<TableColumn> listTargets(Optional<BoundExclusion> exclusion) {
+        if (exclusion.isPresent() && identities.isRestored()) {
+            return identities.getCatalog().tables().values().stream()
+                    .flatMap(table -> findColumns(
+                            table, exclusion.get().namesByTable().getOrDefault(table.getQualifiedName(), Set.of())))
+                    .toList();
+        }
         return exclusion.stream()
                 .flatMap(present -> present.attributes().stream())
                 .flatMap(attribute -> identities.findColumn(attribute).stream())
@@ -205,8 +220,10 @@ final class ExclusionResolver {
                     .add(table.findColumn(name)
                             .orElseThrow(() -> resolver.createUnknownColumnError(table, name, newName))
                             .name());
-            previousTargets.forEach(
-                    target -> formerExclusions.add(new FormerExclusion(tableName, name, target, binding)));
+            Stream.concat(
+                            previousTargets.stream(),
+                            previous.stream().flatMap(earlier -> findColumns(table, earlier.names())))
+                    .forEach(target -> formerExclusions.add(new FormerExclusion(tableName, name, target, binding)));
         }
         binding.names()
                 .forEach(text ->
@@ -234,6 +251,9 @@ final class ExclusionResolver {
     }
 
     private void addAttribute(BoundExclusion binding, TableColumn target) {
+        binding.namesByTable()
+                .computeIfAbsent(target.table().getQualifiedName(), _ -> new TreeSet<>())
+                .add(target.column().name());
         binding.attributes().add(identities.getAttribute(target.table(), target.column()));
         binding.attributes()
                 .sort(Comparator.comparingLong(Attribute::relationId).thenComparingInt(Attribute::number));

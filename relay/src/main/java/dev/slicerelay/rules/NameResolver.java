@@ -230,6 +230,18 @@ final class NameResolver {
         return Optional.ofNullable(previous.tables().get(tableName.text()));
     }
 
+    /** Returns the previous binding of {@code tableName}. At init, those of the names that the installed rules have for its table follow. */
+    List<BoundTable> listPreviousBindings(Name tableName) {
+        return Stream.concat(
+                        findPreviousBinding(tableName).stream(),
+                        previous.tables().values().stream()
+                                .filter(binding -> !followsBindings
+                                        && binding.id()
+                                                == resolveTable(tableName).id()))
+                .distinct()
+                .toList();
+    }
+
     /** Returns the previous binding of {@code tableName}, if that denoted {@code table}. */
     Optional<BoundTable> findBinding(Name tableName, SourceTable table) {
         return findPreviousBinding(tableName).filter(binding -> binding.id() == table.id());

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +96,10 @@ final class OfficeIdGuard {
         SourceTable offices = officeId.table();
         List<SourceTable.Reference> keys = child.references().stream()
                 .filter(key ->
-                        key.parentId() == offices.id() && key.childColumnIds().equals(List.of(officeColumn.id())))
+                        key.parentId() == offices.id() && key.childColumnIds().contains(officeColumn.id()))
                 .toList();
+        Function<SourceTable.Reference, SourceColumn> getParentColumn = key ->
+                offices.getColumn(key.parentColumnIds().get(key.childColumnIds().indexOf(officeColumn.id())));
         String name = child.id() + "/" + officeColumn.id();
         SortedSet<Integer> earlierIds =
                 previous == null ? null : previous.officeColumnParents().get(name);
@@ -105,14 +108,14 @@ final class OfficeIdGuard {
         if (previous == null || earlierIds == null) {
             keys.stream()
                     .filter(key -> previous == null || !previous.hasOtherParentColumns(key, offices))
-                    .forEach(key -> parentIds.addAll(key.parentColumnIds()));
+                    .forEach(key -> parentIds.add(getParentColumn.apply(key).id()));
         } else {
             parentIds.addAll(earlierIds);
         }
         if (previous != null
                 && !keys.isEmpty()
                 && keys.stream()
-                        .map(key -> offices.getColumn(key.parentColumnIds().getFirst()))
+                        .map(getParentColumn)
                         .noneMatch(parent ->
                                 parentIds.stream().anyMatch(id -> previous.isSuccessor(offices.id(), id, parent)))) {
             throw new RulesException(

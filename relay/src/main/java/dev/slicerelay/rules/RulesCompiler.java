@@ -83,7 +83,7 @@ public final class RulesCompiler {
         excluded = exclusions.resolveExclusions(file.getExclusions(), refusals);
         ruleLines.forEach((id, line) -> refusals.runStep(
                 () -> excluded.requireTableIncluded(identities.getCatalog().getTable(id), line)));
-        declared = new DeclaredReferences(resolver, previous);
+        declared = new DeclaredReferences(resolver, identities, previous);
         declared.resolveEntries(file.getReferences(), this::isApproved, refusals);
         followedKeys = new FollowedKeys(identities, declared, excluded, this::isApproved);
         if (followsBindings) {

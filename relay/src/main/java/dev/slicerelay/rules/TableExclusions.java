@@ -1,7 +1,7 @@
 package dev.slicerelay.rules;
 
-import dev.slicerelay.rules.Bindings.BoundTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,9 +68,8 @@ final class TableExclusions {
 
     /** A dump does not preserve object ids, so a restored table is found by its last known name. */
     private List<SourceTable> listPreviousTables(Name name) {
-        Map<Long, String> previous = resolver.findPreviousBinding(name)
-                .map(BoundTable::excludedTables)
-                .orElse(Map.of());
+        Map<Long, String> previous = new HashMap<>();
+        resolver.listPreviousBindings(name).forEach(binding -> previous.putAll(binding.excludedTables()));
         return identities.getCatalog().tables().values().stream()
                 .filter(table -> identities.isRestored()
                         ? previous.containsValue(table.getQualifiedName())

@@ -33,6 +33,14 @@ final class StaleNameTest {
             "ALTER TABLE card RENAME TO card_old; CREATE TABLE card (LIKE card_old INCLUDING ALL)";
     private static final String RENAME_LABEL = "ALTER TYPE visibility RENAME VALUE 'internal' TO 'restricted'";
     private static final String CONVERT_COLUMN = "ALTER TABLE sale ALTER visibility TYPE text";
+    private static final String UNFOLLOWED_CARDS = SALES
+            + "- {table: card, office_column: id}\nreferences:\n- {table: sale, columns: [card_id], follow: false}";
+    private static final String SWAP_CARD_ID =
+            "ALTER TABLE sale RENAME card_id TO old_id; ALTER TABLE sale ADD card_id bigint REFERENCES card;";
+    private static final String RENAME_KEY = "ALTER TABLE sale RENAME CONSTRAINT sale_card_id_fkey TO old_key";
+    private static final String DROP_KEY = "ALTER TABLE sale DROP CONSTRAINT sale_card_id_fkey;";
+    private static final String ADD_WIDER_KEY = "ALTER TABLE card ADD price int, ADD UNIQUE (price, id);"
+            + " ALTER TABLE sale ADD FOREIGN KEY (price, card_id) REFERENCES card (price, id);";
 
     @AutoClose
     private final RulesFixture fixture = new RulesFixture();
@@ -135,6 +143,97 @@ final class StaleNameTest {
                 ALTER TABLE sale ADD paid_by int REFERENCES card""");
 
         assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                DROP_KEY + ADD_WIDER_KEY,
+                DROP_KEY + "|" + ADD_WIDER_KEY,
+                ADD_WIDER_KEY + "|" + DROP_KEY,
+                SWAP_CARD_ID,
+                SWAP_CARD_ID + RENAME_KEY,
+                SWAP_CARD_ID + "|" + RENAME_KEY
+            })
+    void successorsOfUnfollowedKeyStayUnfollowedUntilItsEntryIsRemoved(String migration) throws SQLException {
+        runInit(UNFOLLOWED_CARDS);
+        applyMigration(migration);
+        assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+
+        runInit(rules);
+        assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+        assertThat(rebindAfterRestore().definition().schema().foreignKeys()).isEmpty();
+
+        runInit(SALES);
+        assertThat(installed.definition().schema().foreignKeys()).isNotEmpty();
+    }
+
+    @Test
+    void pausesWhenSwapMayHaveRenamedColumnOfUnfollowedKey() throws SQLException {
+        runInit(UNFOLLOWED_CARDS);
+
+        assertThatThrownBy(
+                        () -> applyMigration(
+                                "DROP TABLE sale; CREATE TABLE sale (id int PRIMARY KEY, branch_id int, paid_by int REFERENCES card)"))
+                .hasMessageContaining("follow: false");
+    }
+
+    @Test
+    void followsNewKeyOnOtherColumnBesideUnfollowedOne() throws SQLException {
+        runInit(UNFOLLOWED_CARDS);
+        applyMigration("ALTER TABLE sale ADD gift_id int REFERENCES card");
+
+        assertThat(installed.definition().schema().foreignKeys()).hasSize(1);
+    }
+
+    @Test
+    void initRefusesToSendRenamedExcludedColumnAfterRestoreOrRenameOfItsTable() throws SQLException {
+        runInit(SALES + "tables:\n  sale: {exclude_columns: [cost]}");
+        applyMigration("ALTER TABLE sale RENAME cost TO cost_old; ALTER TABLE sale ADD cost int");
+        assertThatThrownBy(this::rebindAfterRestore).hasMessageContaining("cost_old");
+
+        applyMigration("ALTER TABLE sale RENAME TO deal");
+        assertThatThrownBy(() -> runInit(rules.replace("sale", "deal"))).hasMessageContaining("cost_old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exclude: true", "exclude_columns: [number]", "include_columns: [id]"})
+    void initRefusesToSendReplacedTableAfterRestoreOrRenameOfItsSuccessor(String exclusion) throws SQLException {
+        runInit(SALES + "tables:\n  card: {" + exclusion + "}");
+        applyMigration(SWAP_CARD + "; ALTER TABLE sale ADD FOREIGN KEY (card_id) REFERENCES card");
+        assertThatThrownBy(this::rebindAfterRestore).hasMessageContaining("was renamed to card_old");
+
+        applyMigration("ALTER TABLE card RENAME TO voucher");
+        assertThatThrownBy(() -> runInit(rules.replace("card", "voucher")))
+                .hasMessageContaining("was renamed to card_old");
+    }
+
+    @Test
+    void pausesWhenCompositeKeyOfOfficeColumnReferencesAnotherColumn() throws SQLException {
+        fixture.executeScript("""
+                ALTER TABLE branch ADD company int, ADD number int, ADD UNIQUE (company, id), ADD UNIQUE (company, number);
+                ALTER TABLE sale ADD company int, ADD CONSTRAINT owner FOREIGN KEY (company, branch_id) REFERENCES branch (company, id)""");
+        runInit(SALES);
+
+        assertThatThrownBy(
+                        () -> applyMigration(
+                                "ALTER TABLE sale DROP CONSTRAINT owner, ADD FOREIGN KEY (company, branch_id) REFERENCES branch (company, number)"))
+                .hasMessageContaining("which is not the office id");
+    }
+
+    @Test
+    void upgradeFromBindingsVersion3KeepsKeyOfReplacedColumnUnfollowed() throws SQLException, JsonProcessingException {
+        runInit(UNFOLLOWED_CARDS + "\ntables:\n  sale: {exclude_columns: [cost]}");
+        applyMigration(SWAP_CARD_ID);
+        ObjectNode stored = ((ObjectNode) new ObjectMapper().readTree(installed.bindings())).put("version", 3);
+        for (String field : List.of("unfollowedKeys", "namesByTable")) {
+            stored.findParents(field).forEach(parent -> ((ObjectNode) parent).remove(field));
+        }
+
+        assertThat(RulesCompiler.rebind(fixture.getConnection(), RulesFixture.parseRules(rules), stored.toString())
+                        .definition()
+                        .id())
+                .isEqualTo(installed.definition().id());
     }
 
     @Test
@@ -294,6 +393,14 @@ final class StaleNameTest {
                 RulesCompiler.rebind(fixture.getConnection(), RulesFixture.parseRules(newRules), installed.bindings());
         rules = newRules;
         assertFixedPoint();
+    }
+
+    /** A restored dump has another catalog id. */
+    private Compilation rebindAfterRestore() throws SQLException {
+        return RulesCompiler.rebind(
+                fixture.getConnection(),
+                RulesFixture.parseRules(rules),
+                installed.bindings().replaceFirst("\"catalogId\":-?\\d+", "\"catalogId\":1"));
     }
 
     private void assertFixedPoint() throws SQLException {
