@@ -13,8 +13,16 @@ for a restore of all tables compared times too, and now uses the lineage.
 **Failed.** The first fix used the acceptance that an office reports. It locked out offices that were welcomed and not yet reconciled, and still rewound one that had
 restarted. Ignoring times after any restart needs no clock, but an office that was dark during a restore would then need a second `accept-history`.
 
-**What stays.** Time still decides if a restore has lost a whole acceptance. It stops counting once an epoch begins, or has its last horizon, before the stored
-acceptance. So a wrong result needs a backup with an acceptance under a fast clock and no horizon since the correction, a second acceptance within the clock's error,
-and then a physical restore of that backup.
+**A lost acceptance.** Time still decided for a lineage that the source did not know. A backup with an acceptance under a fast clock therefore covered the lineage of a
+second acceptance. Now relays record the lost lineages that they and their offices have (`lost_lineage`), and `accept-history` supersedes those, also under a slow clock. An
+unrecorded lineage is covered only during the accepting run of the server, because a physical restore or a failover begins another run. Times remain as a further
+condition there, so that a former primary that was accepted earlier takes no office back.
 
-**Tests.** `HistoryTest.acceptanceUnderFastClockSupersedesNoLaterLoss` and `acceptanceUnderFastClockSupersedesNoLaterEpoch`.
+Encoding the ancestry in the 32 bits of a lineage was rejected. A generation counter fails when two acceptances are lost, a parent's hash shows only one step, and a
+time gives two restores of one backup the same lineage.
+
+**Cost.** An office needs a second `accept-history` if the restore lost its lineage, nobody has reported that, and the server has restarted since the acceptance. The
+source cannot tell that restart from a restore.
+
+**Tests.** `HistoryTest.acceptanceUnderFastClockSupersedesNoLaterLoss` and the two after it, `RestoredPauseTest.acceptanceCoversLineageThatOnlyPausedOfficeReports`.
+`HistoryTest.unreportedLineageNeedsAcceptanceAfterRestart` is expected to fail.

@@ -33,6 +33,7 @@ at a statement in the exact form of `pg_dump`, which is where an operator interr
 
 **Still open.** A restore that ends between the first foreign key and the first trigger, before any relay has seen its session, is statement for statement a migration
 that drops foreign keys. A marker policy on each user table would show it in new dumps of one schema. That was not built: it changes users' schemas, needs an
-exclusive lock on each table, and is missing from every existing dump.
+exclusive lock on each table, and is missing from every existing dump. An event trigger needs a superuser, and sees the same statements from `psql` in both cases.
+A delay does not help, because an abandoned restore lasts. Any rule that keeps these tables also keeps them after that migration, whose rows must leave without a command.
 
 **Tests.** `PendingChangeGuardTest.cleanRestoreRemovesNothingBeforeAcceptHistory`, the tests after it, and `RestoreDetectionTest`.

@@ -11,7 +11,9 @@ waited for a lock also kept the dropped key pending.
 a relation that still exists. Its query shows that, or its locks if the query is hidden. A session that is dropping other tables pauses delivery, until it is seen
 loading or the table that it locked is gone. Only a waiting removal of a constraint, trigger or index keeps a key pending. `status` reports the refusal.
 
-**Rejected.** Forgetting the evidence when the session ends would let a killed restore remove tables from offices.
+A session whose role is a member of no captured table's owner cannot have dropped the key, and is ignored.
+
+**Rejected.** The catalog does not record who dropped a key, and an event trigger needs a superuser. Forgetting the evidence when the session ends would let a killed restore remove tables from offices.
 
 **What stays.** `init` is needed if the unrelated restore ends without such proof, as when it is killed during its removals, or if the migration also replaces a
 captured table. Nothing distinguishes these from a restore of the captured tables, so offices keep their data.

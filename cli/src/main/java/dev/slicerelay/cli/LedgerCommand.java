@@ -54,11 +54,9 @@ final class LedgerCommand extends SourceCommand {
         Position position = fleet.getPosition(resolvedId);
         OfficeLedger ledger;
         try (Progress _ = startProgress("Counting rows")) {
+            RelayCommands commands = new RelayCommands(source, fleet);
             ledger = OfficeLedger.read(
-                    source,
-                    resolvedId,
-                    position,
-                    new RelayCommands(source, fleet).countLedgerRows(resolvedId, position));
+                    source, fleet, resolvedId, commands.countLedgerRows(resolvedId, position), commands.listTables());
         }
         TextTable table = new TextTable("TABLE", "ROWS", "PARKED", "HELD", "RETAINED");
         ledger.tables()

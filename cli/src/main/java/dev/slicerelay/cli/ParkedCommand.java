@@ -3,6 +3,7 @@ package dev.slicerelay.cli;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeExceptions;
+import dev.slicerelay.admin.OfficeExceptions.ReportedList;
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.capture.Installation;
@@ -67,23 +68,23 @@ final class ParkedCommand {
             return ExitCode.OK;
         }
 
-        /** Returns whether each list has as many entries as its office reports, and names those that do not. */
+        /** Returns whether each list is current, and names those that are not. */
         private boolean scanEntries(
                 Source source, @Nullable String resolvedId, BiConsumer<String, ExceptionEntry> consumer)
                 throws SQLException {
-            Map<String, Long> reportedCounts = OfficeExceptions.readReportedCounts(source, resolvedId);
+            Map<String, ReportedList> reportedLists = OfficeExceptions.readReportedLists(source, resolvedId);
             Map<String, Long> listedCounts = new HashMap<>();
             OfficeExceptions.scanEntries(
                     source, resolvedId, consumer.andThen((office, _) -> listedCounts.merge(office, 1L, Long::sum)));
             boolean isCurrent = true;
-            for (Map.Entry<String, Long> reported : reportedCounts.entrySet()) {
+            for (Map.Entry<String, ReportedList> reported : reportedLists.entrySet()) {
                 long listedCount = listedCounts.getOrDefault(reported.getKey(), 0L);
-                if (listedCount != reported.getValue()) {
+                if (!reported.getValue().matchesStoredList(listedCount)) {
                     isCurrent = false;
                     getErrorOutput()
                             .println("The list of office " + reported.getKey() + " is outdated: it has "
                                     + Formats.formatCount(listedCount, "row") + ", and the office reports "
-                                    + Formats.formatNumber(reported.getValue()) + ".");
+                                    + Formats.formatNumber(reported.getValue().entryCount()) + ".");
                 }
             }
             return isCurrent;

@@ -1,6 +1,7 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.OfficeIds;
+import dev.slicerelay.admin.SavedPauses;
 import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.source.Source;
@@ -40,7 +41,7 @@ abstract class PauseCommand extends SourceCommand {
     private record Result(boolean paused, boolean all, List<String> offices) {}
 
     @Override
-    final int runCommand(Source source) throws SQLException {
+    final int runCommand(Source source) throws SQLException, InterruptedException {
         List<String> officeIds = OfficeIds.resolveIds(source, selection.officeIds);
         if (selection.all) {
             PauseStore.setAllPaused(source, paused);
@@ -55,6 +56,11 @@ abstract class PauseCommand extends SourceCommand {
             note = !paused && PendingDefinition.findLatest(connection).isPresent()
                     ? "\nDeliveries continue once the pending change of the rules or the schema is active."
                     : "";
+        }
+        if (paused && !SavedPauses.awaitRelays(source)) {
+            getErrorOutput()
+                    .println(
+                            "No relay has saved the pause yet. If you restore the source before one has, repeat this command.");
         }
         printResult(new Result(paused, selection.all, officeIds), (paused ? "Paused " : "Resumed ") + offices + note);
         return ExitCode.OK;

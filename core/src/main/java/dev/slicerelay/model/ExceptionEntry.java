@@ -30,6 +30,15 @@ public record ExceptionEntry(
         return table + "(" + String.join(", ", key) + ")";
     }
 
+    /** Returns how many more rows than its slice the office holds because of this entry. */
+    public int countAddedRows() {
+        return switch (effect) {
+            case MISSING -> -1;
+            case OUTDATED -> 0;
+            case EXTRA -> 1;
+        };
+    }
+
     public String formatLabel() {
         return formatLabel(table, key);
     }

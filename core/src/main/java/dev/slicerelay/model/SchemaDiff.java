@@ -25,13 +25,7 @@ public final class SchemaDiff {
     private SchemaDiff(Schema previous, Schema next) {
         this.previous = previous;
         this.next = next;
-        previousIndexes = matchElements(
-                previous.tables(),
-                next.tables(),
-                List.of(
-                        table -> isConclusiveId(table.id(), hasSameCatalog()) ? table.id() : null,
-                        Table::getDisplayName,
-                        Table::id));
+        previousIndexes = TableIds.fromSchema(previous).findPreviousIndexes(TableIds.fromSchema(next));
         nextIndexes = new int[previous.tables().size()];
         Arrays.fill(nextIndexes, ABSENT);
         for (int table = 0; table < previousIndexes.length; table++) {

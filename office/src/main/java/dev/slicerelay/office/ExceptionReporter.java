@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A small list goes out at once. A large one goes out one page per call, between deliveries, so it may mix two states of
  * the list. The version has then changed, and a consistent list follows after the throttle interval.
+ * A change that the counts do not show is announced at once, by an empty page that is not the last.
  */
 final class ExceptionReporter {
     static final int PAGE_ENTRY_COUNT = 500;
@@ -27,6 +28,8 @@ final class ExceptionReporter {
 
     private @Nullable Long sentVersion;
     private boolean sending;
+    private boolean isChangeAnnounced;
+    private long sentEntryCount;
     private long cursor;
     private long throttledUntilMillis = Long.MIN_VALUE;
 
@@ -45,7 +48,13 @@ final class ExceptionReporter {
         long version = database.getExceptionVersion();
         boolean changed = sentVersion == null || sentVersion != version;
         boolean first = changed && (entryCount <= PAGE_ENTRY_COUNT || (!sending && nowMillis >= throttledUntilMillis));
+        if (changed && !first && !isChangeAnnounced && (sending || entryCount == sentEntryCount)) {
+            link.send(new Message.ExceptionPage(!sending, false, List.of()));
+            isChangeAnnounced = true;
+        }
         if (first) {
+            isChangeAnnounced = false;
+            sentEntryCount = 0;
             sentVersion = version;
             cursor = 0;
         } else if (!sending || !link.isWritable()) {
@@ -53,6 +62,7 @@ final class ExceptionReporter {
         }
         OfficeDatabase.ExceptionPage page = database.readExceptions(cursor, PAGE_ENTRY_COUNT + 1);
         sendPage(page, first);
+        sentEntryCount += page.entries().size();
         cursor = page.nextCursor();
         sending = !page.last();
         if (entryCount > PAGE_ENTRY_COUNT) {

@@ -21,6 +21,7 @@ public final class CommandHandler implements AdminHandler {
     public void handleRequest(String json, Consumer<String> parts) {
         Object lastPart = switch (Json.parseValue(json, CommandRequest.class)) {
             case CommandRequest.Retry request -> retryParked(request.officeId());
+            case CommandRequest.ListTables _ -> operations.listTables();
             case CommandRequest.CountRows request ->
                 operations.countLedgerRows(request.officeId(), request.position()).entrySet().stream()
                         .map(entry -> new CommandRequest.TableCount(entry.getKey(), entry.getValue()))

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
 @JsonSubTypes({
     @JsonSubTypes.Type(CommandRequest.Retry.class),
+    @JsonSubTypes.Type(CommandRequest.ListTables.class),
     @JsonSubTypes.Type(CommandRequest.CountRows.class),
     @JsonSubTypes.Type(CommandRequest.ListKeys.class),
     @JsonSubTypes.Type(CommandRequest.Explain.class),
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface CommandRequest {
     /** Applies to every connected office if {@code officeId} is null. */
     record Retry(@Nullable String officeId) implements CommandRequest {}
+
+    record ListTables() implements CommandRequest {}
 
     record CountRows(String officeId, Position position) implements CommandRequest {}
 

@@ -1,7 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.model.ExceptionEntry;
-import dev.slicerelay.model.Position;
+import dev.slicerelay.model.TableIds;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** What an office holds: its slice at its applied horizon, corrected by its parked, held and retained rows. */
@@ -16,14 +17,9 @@ public record OfficeLedger(String office, long horizon, long rowCount, List<Tabl
     /** The rows that the office holds in one table, and the table's exceptions. */
     public record TableCounts(String table, long rowCount, long parkedCount, long heldCount, long retainedCount) {
         private TableCounts addException(ExceptionEntry entry) {
-            int correction = switch (entry.effect()) {
-                case MISSING -> -1;
-                case OUTDATED -> 0;
-                case EXTRA -> 1;
-            };
             return new TableCounts(
                     table,
-                    rowCount + correction,
+                    rowCount + entry.countAddedRows(),
                     parkedCount + (entry.state() == ExceptionEntry.State.PARKED ? 1 : 0),
                     heldCount + (entry.state() == ExceptionEntry.State.HELD ? 1 : 0),
                     retainedCount + (entry.state() == ExceptionEntry.State.RETAINED ? 1 : 0));
@@ -31,17 +27,20 @@ public record OfficeLedger(String office, long horizon, long rowCount, List<Tabl
     }
 
     /** Corrects {@code sliceCounts}, the result of {@link RelayOperations#countLedgerRows}. */
-    public static OfficeLedger read(Source source, String officeId, Position position, Map<String, Long> sliceCounts)
+    public static OfficeLedger read(
+            Source source, FleetStatus fleet, String officeId, Map<String, Long> sliceCounts, TableIds tableIds)
             throws SQLException {
         Map<String, TableCounts> tables = new TreeMap<>();
         sliceCounts.forEach((table, rowCount) -> tables.put(table, new TableCounts(table, rowCount, 0, 0, 0)));
-        OfficeExceptions.scanEntries(
+        scanExceptions(
                 source,
+                fleet,
                 officeId,
-                (_, entry) -> tables.computeIfPresent(entry.table(), (_, counts) -> counts.addException(entry)));
+                tableIds,
+                (table, entry) -> tables.computeIfPresent(table, (_, counts) -> counts.addException(entry)));
         return new OfficeLedger(
                 officeId,
-                position.horizon(),
+                fleet.getPosition(officeId).horizon(),
                 tables.values().stream().mapToLong(TableCounts::rowCount).sum(),
                 List.copyOf(tables.values()));
     }
@@ -51,17 +50,34 @@ public record OfficeLedger(String office, long horizon, long rowCount, List<Tabl
             Source source, FleetStatus fleet, String officeId, String table, Consumer<List<String>> consumer)
             throws SQLException, IOException {
         Map<List<String>, ExceptionEntry.Effect> effects = new LinkedHashMap<>();
-        OfficeExceptions.scanEntries(source, officeId, (_, entry) -> {
-            if (entry.table().equals(table)) {
+        RelayCommands commands = new RelayCommands(source, fleet);
+        scanExceptions(source, fleet, officeId, commands.listTables(), (entryTable, entry) -> {
+            if (entryTable.equals(table)) {
                 effects.put(entry.key(), entry.effect());
             }
         });
-        new RelayCommands(source, fleet).listLedgerKeys(officeId, fleet.getPosition(officeId), table, key -> {
+        commands.listLedgerKeys(officeId, fleet.getPosition(officeId), table, key -> {
             if (effects.remove(key) != ExceptionEntry.Effect.MISSING) {
                 consumer.accept(key);
             }
         });
         effects.values().removeIf(effect -> effect == ExceptionEntry.Effect.MISSING);
         effects.keySet().forEach(consumer);
+    }
+
+    /** A connected office sends its list at once, whereas the counts of one that keeps refusing rows need never agree. */
+    private static void scanExceptions(
+            Source source,
+            FleetStatus fleet,
+            String officeId,
+            TableIds tableIds,
+            BiConsumer<String, ExceptionEntry> consumer)
+            throws SQLException {
+        boolean isOffline =
+                fleet.findOffice(officeId).filter(office -> !office.connected()).isPresent();
+        OfficeExceptions.scanRenamedEntries(source, officeId, isOffline, tableIds, consumer)
+                .ifPresent(reason -> {
+                    throw new IllegalStateException(reason);
+                });
     }
 }

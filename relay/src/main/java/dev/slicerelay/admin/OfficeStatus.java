@@ -57,6 +57,7 @@ public record OfficeStatus(
         DUPLICATED,
         NEEDS_UPGRADE,
         FAILING,
+        SUSPENDED,
         DISCONNECTED,
         SILENT,
         PAUSED,
@@ -139,7 +140,7 @@ public record OfficeStatus(
         SessionReport report = row.report();
         if (!row.hasToken()) {
             return State.REVOKED;
-        } else if (row.relay() == null) {
+        } else if (row.relay() == null && !row.suspended()) {
             return paused ? State.PAUSED : State.NEVER_CONNECTED;
         } else if (report.phase() == SessionStatus.Phase.FOREIGN_HISTORY
                 && !source.history().supersedesPosition(report.applied())) {
@@ -148,6 +149,8 @@ public record OfficeStatus(
             return State.DUPLICATED;
         } else if (row.isRunning() && !report.error().isEmpty()) {
             return report.phase() == SessionStatus.Phase.NEEDS_UPGRADE ? State.NEEDS_UPGRADE : State.FAILING;
+        } else if (row.suspended()) {
+            return State.SUSPENDED;
         } else if (paused) {
             return State.PAUSED;
         } else if (!row.connected()) {

@@ -177,6 +177,7 @@ public final class OfficeWaiter {
                 }
             } else if (isTargetFinal
                     && !office.duplicated()
+                    && !office.suspended()
                     && !policy.getPause(office.id()).paused()
                     && report.current().horizon() >= target.horizon()
                     && history.containsPosition(report.current())) {

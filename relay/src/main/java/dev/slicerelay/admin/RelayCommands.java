@@ -1,6 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.TableIds;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;
@@ -91,6 +92,10 @@ public final class RelayCommands {
         }
     }
 
+    public TableIds listTables() throws IOException {
+        return requestValue(listReadyRelays(), new CommandRequest.ListTables(), TableIds.class);
+    }
+
     /** See {@link RelayOperations#countLedgerRows}. */
     public Map<String, Long> countLedgerRows(String officeId, Position position) throws IOException {
         Map<String, Long> counts = new LinkedHashMap<>();
@@ -159,6 +164,9 @@ public final class RelayCommands {
                         "office " + officeId + " is not connected to a relay; 'slicerelay status' shows its state"));
         if (office.state() == OfficeStatus.State.DUPLICATED) {
             throw new IOException("office " + officeId + " is duplicated: several processes use its id");
+        } else if (office.state() == OfficeStatus.State.SUSPENDED) {
+            throw new IOException(
+                    "office " + officeId + " has only suspended tokens; 'slicerelay status' names the fix");
         } else if (!office.connected()) {
             throw new IOException("office " + officeId + " cannot apply deliveries: "
                     + (office.error().isEmpty() ? "'slicerelay status' shows why" : office.error()));

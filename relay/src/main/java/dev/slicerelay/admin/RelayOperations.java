@@ -3,6 +3,7 @@ package dev.slicerelay.admin;
 import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.TableIds;
 import dev.slicerelay.model.Warning;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,12 @@ public interface RelayOperations {
 
     /** Asks a connected office to retry now. Returns false if it is not connected to this relay. */
     boolean retryParked(String officeId);
+
+    /** Makes the office send its exception list again, if it is connected to this relay. */
+    default void requestExceptionList(String officeId) {}
+
+    /** Returns the tables of the relay's schema. */
+    TableIds listTables();
 
     /** Counts the office's slice by table display name, at its position if this relay can, else at the latest horizon. */
     Map<String, Long> countLedgerRows(String officeId, Position position);

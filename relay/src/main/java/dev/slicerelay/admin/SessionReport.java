@@ -16,7 +16,7 @@ import java.util.Objects;
  * @param lagMillis the lag when the office was last seen; negative if it fell behind after that
  * @param upToDate whether the office lacks no change older than a second. A running relay keeps this true to the present.
  * @param silenceMillis 0 while heartbeats arrive normally, so that the report of an idle office is constant
- * @param listedCount the length of the last exception list that the relay stored, or -1
+ * @param listedCount the length of the last exception list that the relay stored; negative if there is none or it is outdated
  * @param listId identifies that list
  * @param protocolVersion 0 for any version before 4
  */

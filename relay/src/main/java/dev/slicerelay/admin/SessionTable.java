@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.capture.Installation;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -127,6 +128,11 @@ final class SessionTable {
                 .filter(observation -> !isTracked(observation.status()))
                 .collect(Collectors.toMap(observation -> observation.status().officeId(), observation -> observation));
         if (!opened.isEmpty()) {
+            Installation.recordLostLineages(
+                    connection,
+                    opened.values().stream()
+                            .map(observation -> observation.status().report().position())
+                            .toList());
             Map<String, PublishedState.OfficeRow> previousRows =
                     PublishedState.readOffices(connection, opened.keySet()).stream()
                             .filter(row -> row.relay() != null)

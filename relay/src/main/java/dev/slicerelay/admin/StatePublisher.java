@@ -6,6 +6,7 @@ import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.source.LocalCommits;
@@ -107,6 +108,11 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     }
 
     @Override
+    public void onSchemaCommitted(String officeId, long schemaHash, @Nullable Schema schema) {
+        exceptions.setSchema(officeId, schemaHash, schema);
+    }
+
+    @Override
     public void onDelivered(long rowCount, long byteCount, long lagMillis) {
         statistics.recordDelivery(rowCount, byteCount, lagMillis);
     }
@@ -161,6 +167,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
             Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "prune-state.sql"));
             SourceClock clock = pollSource(connection, 0).clock();
             sessions.restoreSessions(connection, clock);
+            exceptions.discardLostLists(connection).forEach(operations::requestExceptionList);
             while (!closed) {
                 clock = publishChanges(connection, operations, clock, true);
                 Thread.sleep(MIN_POLL_INTERVAL_MILLIS);

@@ -13,8 +13,8 @@ import java.util.Set;
  * @param lastHorizons the last horizon of each epoch, and {@link Long#MAX_VALUE} for the current epoch
  * @param acceptedMicros when an operator last accepted this history as the replacement of all others, or 0
  * @param supersededMicros the creation time up to which positions of an unknown lineage are superseded: {@code acceptedMicros}, or
- *     0 if the source's clock is known to have been behind that since
- * @param supersededLineages those of the epochs that began before the acceptance
+ *     0 if the server has restarted since, which may have been a restore, or if its clock is known to have been behind that
+ * @param supersededLineages those of the epochs that began before the acceptance, and the lost ones that it covers
  * @param laterLineages those of the other epochs. The source may have lost later positions at the end of each.
  */
 public record History(
@@ -43,7 +43,8 @@ public record History(
 
     /**
      * Returns whether an office at {@code position} of another history may be reconciled with this one. Its lineage is unknown if
-     * the source has lost the acceptance that began it, or if source schema 3 or 4 began its epoch.
+     * the source has lost the acceptance that began it, or if source schema 3 or 4 began its epoch, until
+     * {@link Installation#recordLostLineages} stores it.
      */
     public boolean supersedesPosition(Position position) {
         return supersedesPosition(position, Long.MAX_VALUE);
@@ -57,7 +58,8 @@ public record History(
         long lineage = getLineage(position.epoch());
         return position.equals(Position.NONE)
                 || supersededLineages.contains(lineage)
-                || (!laterLineages.contains(lineage)
+                || (supersededMicros != 0
+                        && !laterLineages.contains(lineage)
                         && (position.createdMicros() <= supersededMicros || otherAcceptedMicros < acceptedMicros));
     }
 }

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesCompiler;
@@ -13,7 +14,9 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Installer} stored. Each method throws {@link ConfigurationException} if that is unusable. */
@@ -83,25 +86,48 @@ public final class Installation {
     }
 
     public static History readHistory(Connection connection) throws SQLException {
-        record Epoch(long id, long lastHorizon, long acceptedMicros, boolean superseded, boolean followsClockReset) {}
+        record Epoch(
+                long id,
+                long lastHorizon,
+                long acceptedMicros,
+                boolean superseded,
+                long supersededMicros,
+                Set<Long> lostLineages) {}
         List<Epoch> epochs = Sql.queryRows(
                 connection,
                 Sql.getResource(Installation.class, "read-epochs.sql"),
-                row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4), row.getBoolean(5)),
+                row -> new Epoch(
+                        row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4), row.getLong(5), Set.of((Long
+                                        [])
+                                row.getArray(6).getArray())),
                 Long.MAX_VALUE);
         long acceptedMicros = epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros();
         return new History(
                 epochs.stream().collect(Collectors.toMap(Epoch::id, Epoch::lastHorizon)),
                 acceptedMicros,
-                epochs.stream().anyMatch(Epoch::followsClockReset) ? 0 : acceptedMicros,
-                epochs.stream()
-                        .filter(Epoch::superseded)
-                        .map(epoch -> History.getLineage(epoch.id()))
+                epochs.isEmpty() ? 0 : epochs.getFirst().supersededMicros(),
+                Stream.concat(
+                                epochs.stream().filter(Epoch::superseded).map(epoch -> History.getLineage(epoch.id())),
+                                epochs.stream().limit(1).flatMap(epoch -> epoch.lostLineages().stream()))
                         .collect(Collectors.toSet()),
                 epochs.stream()
                         .filter(epoch -> !epoch.superseded())
                         .map(epoch -> History.getLineage(epoch.id()))
                         .collect(Collectors.toSet()));
+    }
+
+    /** Stores the lineages of {@code positions} that the source has lost, so that an acceptance covers them whatever the clocks are. */
+    public static void recordLostLineages(Connection connection, List<Position> positions) throws SQLException {
+        List<Position> applied = positions.stream()
+                .filter(position -> !position.equals(Position.NONE))
+                .toList();
+        if (!applied.isEmpty()) {
+            Sql.executeUpdate(
+                    connection,
+                    Sql.getResource(Installation.class, "record-lost-lineages.sql"),
+                    applied.stream().mapToLong(Position::epoch).toArray(),
+                    applied.stream().mapToLong(Position::createdMicros).toArray());
+        }
     }
 
     static boolean hasSchema(Connection connection) throws SQLException {
@@ -147,7 +173,7 @@ public final class Installation {
                                 "slicerelay is not installed in this database; run: slicerelay init --source URL --rules FILE"));
     }
 
-    static boolean hasNewOrigin(Connection connection) throws SQLException {
+    public static boolean hasNewOrigin(Connection connection) throws SQLException {
         return Sql.queryFirstRow(
                         connection, Sql.getResource(Installation.class, "has-new-origin.sql"), row -> row.getBoolean(1))
                 .orElse(false);

@@ -73,6 +73,13 @@ public final class PauseKeeper {
         }
     }
 
+    /** Returns the revision of the latest command if it is on disk, or else 0. */
+    public synchronized long getSavedRevision() {
+        return saveFailed
+                ? 0
+                : known.commands().stream().mapToLong(Command::revision).max().orElse(0);
+    }
+
     /** Returns the known pauses that {@code stored} lacks. */
     private synchronized List<Command> mergeCommands(PauseCommands stored) {
         PauseCommands merged = stored.equals(PauseCommands.NONE) ? known : known.mergeCommands(stored);

@@ -97,8 +97,10 @@ final class Routes {
     }
 
     private OfficeLedger readLedger(String officeId) throws SQLException {
-        Position position = FleetStatus.read(source).getPosition(officeId);
-        return OfficeLedger.read(source, officeId, position, operations.countLedgerRows(officeId, position));
+        FleetStatus status = FleetStatus.read(source);
+        Position position = status.getPosition(officeId);
+        return OfficeLedger.read(
+                source, status, officeId, operations.countLedgerRows(officeId, position), operations.listTables());
     }
 
     private Response getFleet(Request request) {

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Applies the relay's {@link DeliveryPolicy} to one session. */
 final class DeliveryGate {
@@ -31,9 +32,6 @@ final class DeliveryGate {
 
     private final boolean isRowReplaced;
 
-    /** The target of the last transfer that was permitted to begin. */
-    private Position admittedTarget = Position.NONE;
-
     /** Stops the session until its end, because the source has yet to store the pause. A worker sets it. */
     private volatile boolean removalRefused;
 
@@ -44,7 +42,9 @@ final class DeliveryGate {
     private record Removal(int table, String tableName, long rowCount, long orphanCount, double maxPercent) {
         /** Returns how many rows must remain after a removal of {@code removedCount}. */
         long computeMinRemainingCount(long removedCount) {
-            return (long) Math.ceil(removedCount * (100 - maxPercent) / maxPercent);
+            // A maxPercent of 0 gives infinity, to which callers add orphanCount.
+            return Math.min(
+                    (long) Math.ceil(removedCount * (100 - maxPercent) / maxPercent), Long.MAX_VALUE - orphanCount);
         }
     }
 
@@ -79,20 +79,27 @@ final class DeliveryGate {
     boolean admitTransfer(Transfer transfer) {
         PolicyState state = policyState.get();
         long firstHorizon = transfer.getFirstTarget().horizon();
-        boolean hasBegun = !transfer.isStale() && transfer.getTarget().equals(admittedTarget);
-        if (isPausedBy(state)
-                || firstHorizon < state.getResumeHorizon(officeId)
-                || (firstHorizon < state.minTargetHorizon() && !hasBegun)) {
-            return false;
-        }
-        admittedTarget = transfer.getTarget();
-        return true;
+        return !isPausedBy(state)
+                && firstHorizon >= state.getResumeHorizon(officeId)
+                && !state.isHorizonWithheld(firstHorizon)
+                && !state.isHorizonWithheld(transfer.getTarget().horizon());
+    }
+
+    /** Returns whether the {@code work} of an earlier session may continue. */
+    boolean admitWork(DeliveryWork work) {
+        return work instanceof DeliveryWork.Sending sending
+                ? admitTransfer(sending.transfer())
+                : !isPausedBy(policyState.get());
+    }
+
+    boolean isHeadWithheld() {
+        return policyState.get().isHeadWithheld();
     }
 
     /** Returns the horizon before which no delivery may end. The call must follow one of {@link #isPaused}. */
     long getResumeHorizon() {
         PolicyState state = policyState.get();
-        return Math.max(state.getResumeHorizon(officeId), state.minTargetHorizon());
+        return Math.max(state.getResumeHorizon(officeId), state.getWithheldEnd());
     }
 
     /** Returns whether a removal has paused the office at {@code position} before, so that a resume may have permitted it. */
@@ -159,10 +166,13 @@ final class DeliveryGate {
         if (transfer.getTarget().horizon() <= resumeHorizon) {
             return true;
         }
+        // A resume while capture is blocked lies between resumeHorizon and the next horizon.
         return removal.table() >= 0
-                && countRows(transfer, removal.table(), resumeHorizon, Long.MAX_VALUE).stream()
-                        .anyMatch(resumedCount -> resumedCount <= remainingCount
-                                || remainingCount >= removal.computeMinRemainingCount(resumedCount - remainingCount));
+                && LongStream.of(resumeHorizon, resumeHorizon + 1)
+                        .allMatch(horizon -> countRows(transfer, removal.table(), horizon, Long.MAX_VALUE).stream()
+                                .anyMatch(resumedCount -> resumedCount <= remainingCount
+                                        || remainingCount
+                                                >= removal.computeMinRemainingCount(resumedCount - remainingCount)));
     }
 
     /** Counts the rows of {@code table} at the target of {@code transfer}, or else at the head. */

@@ -6,6 +6,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** The sessions of one relay, and this package's entry point for capture, transport and operators. Thread-safe. */
 public final class DeliveryHub implements SessionAcceptor {
@@ -27,8 +29,11 @@ public final class DeliveryHub implements SessionAcceptor {
     /** The latest session of each office. A closed one stays while it holds resumable work. */
     private final Map<String, Session> sessions = new ConcurrentSkipListMap<>();
 
-    /** As {@link #sessions}, for suspended tokens. These sessions neither replace the office's own nor are reported. */
+    /** As {@link #sessions}, for suspended tokens. These sessions do not replace the office's own, and are never compared. */
     private final Map<String, Session> suspendedSessions = new ConcurrentSkipListMap<>();
+
+    /** As {@link #suspendedSessions}, for {@link Grant#isSuperseded} tokens. These sessions are not reported. */
+    private final Map<String, Session> supersededSessions = new ConcurrentSkipListMap<>();
 
     /** The requests for the next connection of an office. */
     private final Map<String, CompletableFuture<ComparisonSession>> comparisonRequests = new ConcurrentSkipListMap<>();
@@ -59,8 +64,9 @@ public final class DeliveryHub implements SessionAcceptor {
         readiness.detachLedger();
         loopFactory.clearResumeHorizons();
         Message.Rejection.Reason reason = Message.Rejection.Reason.UNAVAILABLE;
-        sessions.values().forEach(session -> session.terminate(reason, detail));
-        suspendedSessions.values().forEach(session -> session.terminate(reason, detail));
+        Stream.of(sessions, suspendedSessions, supersededSessions)
+                .flatMap(registry -> registry.values().stream())
+                .forEach(session -> session.terminate(reason, detail));
     }
 
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
@@ -135,14 +141,14 @@ public final class DeliveryHub implements SessionAcceptor {
                 && request.complete(new ComparisonSession(link, hello, runtime.createId()))) {
             return request.join();
         }
-        boolean suspended = grant.scope() == Grant.Scope.SUSPENDED;
-        Map<String, Session> registry = suspended ? suspendedSessions : sessions;
+        Map<String, Session> reported = grant.scope() == Grant.Scope.SUSPENDED ? suspendedSessions : sessions;
+        Map<String, Session> registry = grant.isSuperseded() ? supersededSessions : reported;
         Session session = new Session(
                 runtime.nanoClock(),
                 options.silenceTimeout(),
                 relayId,
                 readiness,
-                suspended ? new DiscardingObserver() : observer,
+                grant.isSuperseded() ? new DiscardingObserver() : observer,
                 loopFactory,
                 released -> registry.remove(hello.officeId(), released),
                 link,
@@ -153,10 +159,12 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     public List<SessionStatus> listSessions() {
-        return sessions.values().stream()
+        Map<String, SessionStatus> statuses = new LinkedHashMap<>();
+        Stream.concat(sessions.values().stream(), suspendedSessions.values().stream())
                 .filter(session -> !session.isClosed())
                 .map(Session::getStatus)
-                .toList();
+                .forEach(status -> statuses.putIfAbsent(status.officeId(), status));
+        return List.copyOf(statuses.values());
     }
 
     /** Ends the office's session, and takes its next connection. The caller cancels the result or closes its value. */
@@ -169,6 +177,15 @@ public final class DeliveryHub implements SessionAcceptor {
             session.terminate(Message.Rejection.Reason.UNAVAILABLE, "an operator has requested a comparison");
         }
         return request;
+    }
+
+    /** Makes the office reconnect, because it sends its list in each session. Its transfer stays resumable. */
+    public void requestExceptionList(String officeId) {
+        Session session = sessions.get(officeId);
+        if (session != null && !session.isClosed()) {
+            session.sendMessage(new Message.Rejection(
+                    Message.Rejection.Reason.UNAVAILABLE, "the source has lost the office's list of exceptions"));
+        }
     }
 
     /** Asks the office to retry its exceptions, or returns false if it is not connected. */

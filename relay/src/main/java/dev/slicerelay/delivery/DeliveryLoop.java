@@ -71,6 +71,7 @@ final class DeliveryLoop {
     private final long connectionHorizon;
 
     private SessionSchema schema;
+    private String officeId = "";
 
     private Ledger ledger;
     private DeliveryPlanner planner;
@@ -150,16 +151,15 @@ final class DeliveryLoop {
             boolean isPositionUsable,
             CompletableFuture<DeliveryWork> inheritedWork) {
 
+        officeId = hello.officeId();
+        observer.onSchemaCommitted(officeId, schema.committedHash(), schema.needsMigration() ? null : schema.schema());
         position = hello.report().position();
         cursor = position;
         slot = officeSlot;
         omissionStartNanos = runtime.getNanos() + (hello.report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
         positionUsable = isPositionUsable;
         awaitWork(inheritedWork, true, work -> {
-            if (gate.isPaused()
-                    || !planner.canResume(work, hello)
-                    || (work instanceof DeliveryWork.Sending(Transfer planned, var _)
-                            && !gate.admitTransfer(planned))) {
+            if (!planner.canResume(work, hello) || !gate.admitWork(work)) {
                 work.close();
                 enterState(new Idle());
                 poll();
@@ -491,9 +491,17 @@ final class DeliveryLoop {
             currentThrottle.releaseTurn();
             committedPosition = sliceWithheld.test(ledger) ? Position.NONE : transfer.getTarget();
             isAbsenceCommitted = transfer.getSlot() == Slices.NOT_FOUND;
+            // The office sends its list before its acknowledgement.
+            if (schema.needsMigration()) {
+                observer.onSchemaCommitted(officeId, schema.hash(), schema.schema());
+            }
             link.send(new Message.Commit(committedPosition, isAbsenceCommitted));
             lastCommitNanos = runtime.getNanos();
             enterState(new AwaitingAck(transfer));
+        } else if (transfer.needsCatchUp() && gate.isHeadWithheld()) {
+            currentThrottle.releaseTurn();
+            enterState(new Working(CompletableFuture.completedFuture(new DeliveryWork.Sending(transfer))));
+            executor.scheduleTask(() -> continueTransfer(transfer), SUCCESSOR_POLL_NANOS);
         } else if (transfer.needsCatchUp()) {
             currentThrottle.releaseTurn();
             runTransferStep(

@@ -8,12 +8,21 @@ import dev.slicerelay.model.Position;
  * @param firstHorizon the horizon at which the token was issued. An office at an earlier position is reconciled, because
  *     a catch-up would name keys that left its slice before then.
  * @param isRowReplaced whether the token is suspended only because its id has a row with other values, which may be the same office
+ * @param isSuperseded whether the token is suspended and its id has another that is not, so that it does not represent the office
  */
-public record Grant(Scope scope, long firstHorizon, boolean isRowReplaced) {
+public record Grant(Scope scope, long firstHorizon, boolean isRowReplaced, boolean isSuperseded) {
     public static final Grant UNRESTRICTED = new Grant(Scope.SLICE, 0);
 
     public Grant(Scope scope, long firstHorizon) {
         this(scope, firstHorizon, false);
+    }
+
+    public Grant(Scope scope, long firstHorizon, boolean isRowReplaced) {
+        this(scope, firstHorizon, isRowReplaced, false);
+    }
+
+    public Grant markSuperseded() {
+        return new Grant(scope, firstHorizon, isRowReplaced, true);
     }
 
     boolean allowsCatchUpFrom(Position position) {
@@ -26,7 +35,7 @@ public record Grant(Scope scope, long firstHorizon, boolean isRowReplaced) {
         SLICE,
         /** No rows, because the office's row is absent. If it returns, the source decides between the other two scopes. */
         ABSENT,
-        /** No rows, although the office id exists. It may be another office's now, so the session does not represent it. */
+        /** No rows, although the office id exists. It may be another office's now. */
         SUSPENDED
     }
 }

@@ -1,6 +1,8 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeliveryPolicy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -11,22 +13,50 @@ import java.util.stream.Stream;
  * pause, and learns from that horizon which deliveries could contain a change that was undone before the resume.
  *
  * @param defaultResumeHorizon applies to the offices without an entry in {@code resumeHorizons}
- * @param minTargetHorizon no transfer may begin with an earlier target
+ * @param withheldRanges in ascending order
  */
 record PolicyState(
-        DeliveryPolicy policy, long defaultResumeHorizon, Map<String, Long> resumeHorizons, long minTargetHorizon) {
+        DeliveryPolicy policy,
+        long defaultResumeHorizon,
+        Map<String, Long> resumeHorizons,
+        List<WithheldRange> withheldRanges) {
+    private static final int MAX_RANGE_COUNT = 1024;
+
+    /** No plan may end between these two horizons, exclusive. {@code end} is {@link Long#MAX_VALUE} while the head is withheld. */
+    record WithheldRange(long start, long end) {}
+
     static PolicyState fromPolicy(DeliveryPolicy policy) {
-        return new PolicyState(policy, 0, Map.of(), 0);
+        return new PolicyState(policy, 0, Map.of(), List.of());
     }
 
     boolean isHeadWithheld() {
-        return minTargetHorizon == Long.MAX_VALUE;
+        return getWithheldEnd() == Long.MAX_VALUE;
+    }
+
+    /** Returns the horizon from which none is withheld. */
+    long getWithheldEnd() {
+        return withheldRanges.isEmpty() ? 0 : withheldRanges.getLast().end();
+    }
+
+    boolean isHorizonWithheld(long horizon) {
+        return horizon < getWithheldEnd()
+                && withheldRanges.stream().anyMatch(range -> range.start() < horizon && horizon < range.end());
     }
 
     PolicyState withHeadWithheld(boolean isWithheld, long horizon) {
-        return isWithheld == isHeadWithheld()
-                ? this
-                : new PolicyState(policy, defaultResumeHorizon, resumeHorizons, isWithheld ? Long.MAX_VALUE : horizon);
+        if (isWithheld == isHeadWithheld()) {
+            return this;
+        }
+        List<WithheldRange> ranges = new ArrayList<>(withheldRanges);
+        WithheldRange latest = isWithheld
+                ? new WithheldRange(horizon, Long.MAX_VALUE)
+                : new WithheldRange(ranges.removeLast().start(), horizon);
+        ranges.add(latest);
+        if (ranges.size() > MAX_RANGE_COUNT) {
+            long start = ranges.removeFirst().start();
+            ranges.set(0, new WithheldRange(start, ranges.getFirst().end()));
+        }
+        return new PolicyState(policy, defaultResumeHorizon, resumeHorizons, List.copyOf(ranges));
     }
 
     /** Returns the state after {@code next} has replaced the policy at {@code horizon}. */
@@ -43,7 +73,7 @@ record PolicyState(
                         .collect(Collectors.toUnmodifiableMap(
                                 officeId -> officeId,
                                 officeId -> isResumedBy(next, officeId) ? horizon : getResumeHorizon(officeId))),
-                minTargetHorizon);
+                withheldRanges);
     }
 
     private boolean isResumedBy(DeliveryPolicy next, String officeId) {

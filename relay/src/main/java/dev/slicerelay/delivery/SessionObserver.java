@@ -1,13 +1,18 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Message;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the events of sessions. Called on link threads, so no method may block. */
 public interface SessionObserver {
     /** Stores one page of an office's exception list. The session limits the pages whose result is incomplete. */
     CompletableFuture<Void> storeExceptions(String officeId, Message.ExceptionPage page);
+
+    /** Reports the schema whose table names the office's later pages have. {@code schema} is null if only its hash is known. */
+    default void onSchemaCommitted(String officeId, long schemaHash, @Nullable Schema schema) {}
 
     /** Reports an acknowledged delivery. */
     void onDelivered(long rowCount, long byteCount, long lagMillis);

@@ -1,11 +1,14 @@
 package dev.slicerelay.relay;
 
 import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.admin.OfficeExceptions;
+import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.TableIds;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -51,13 +54,26 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
 
     /** Returns the reason if the office holds more than the {@code listedCount} rows of all tables, as after a table's removal. */
     Optional<String> checkRowCount(long listedCount) throws SQLException {
-        return FleetStatus.read(source)
-                .findOffice(officeId)
-                .filter(office -> !position.equals(Position.NONE)
-                        && position.horizon() < ledger.getHead().horizon()
-                        && office.position().equals(position)
-                        && office.rowCount() > listedCount + office.retainedCount())
-                .map(_ -> describeMissedChange());
+        OfficeStatus office = FleetStatus.read(source).findOffice(officeId).orElse(null);
+        if (office == null
+                || position.equals(Position.NONE)
+                || position.horizon() >= ledger.getHead().horizon()
+                || !office.position().equals(position)) {
+            return Optional.empty();
+        }
+        AtomicLong addedCount = new AtomicLong();
+        // The list of an office that receives deliveries may be of a later position.
+        boolean isListCurrent = (!office.connected() || !office.pauseReason().isEmpty())
+                && OfficeExceptions.scanRenamedEntries(
+                                source,
+                                officeId,
+                                true,
+                                TableIds.fromSchema(ledger.getSchema()),
+                                (_, entry) -> addedCount.addAndGet(entry.countAddedRows()))
+                        .isEmpty();
+        return office.rowCount() > listedCount + (isListCurrent ? addedCount.get() : office.countExceptions())
+                ? Optional.of(describeMissedChange())
+                : Optional.empty();
     }
 
     private String describeMissedChange() {

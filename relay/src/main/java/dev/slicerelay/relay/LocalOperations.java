@@ -12,6 +12,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.TableIds;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.KeySpelling;
@@ -86,6 +87,16 @@ final class LocalOperations implements RelayOperations {
     @Override
     public boolean retryParked(String officeId) {
         return hub.retryParked(officeId);
+    }
+
+    @Override
+    public void requestExceptionList(String officeId) {
+        hub.requestExceptionList(officeId);
+    }
+
+    @Override
+    public TableIds listTables() {
+        return TableIds.fromSchema(requireContents().ledger().getSchema());
     }
 
     @Override

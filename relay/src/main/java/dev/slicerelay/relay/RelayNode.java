@@ -2,6 +2,7 @@ package dev.slicerelay.relay;
 
 import dev.slicerelay.admin.CommandHandler;
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.admin.SavedPauses;
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.PauseKeeper;
@@ -102,7 +103,7 @@ public final class RelayNode implements AutoCloseable {
         resources.add(replica::writeCheckpoint);
         PauseKeeper pauses = new PauseKeeper(options.dataDirectory().resolve(PAUSES_FILE));
         replica.setPolicyFilter(pauses::addLostPauses);
-        publisher.setPollListener(pauses::synchronizeIfDue);
+        publisher.setPollListener(new SavedPauses(pauses));
         FeedThread feedThread = addResource(new FeedThread(
                 source,
                 replica,

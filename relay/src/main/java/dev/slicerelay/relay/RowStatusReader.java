@@ -10,6 +10,7 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.TableIds;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
@@ -23,10 +24,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Determines from the ledger and the reported exceptions what an office holds of one row. */
 record RowStatusReader(Source source, Replica.LoadedStore store, String officeId, int tableIndex) {
     RowStatus readStatus(byte[] key, RowExplanation explanation) throws SQLException {
-        Optional<ExceptionEntry> exception = findException(key);
-        State state = exception.isPresent()
-                ? State.valueOf(exception.orElseThrow().state().name())
-                : readLedgerState(key, explanation.inSlice());
+        FleetStatus fleet = FleetStatus.read(source);
+        List<ExceptionEntry> exceptions = new ArrayList<>();
+        boolean isListComplete = collectExceptions(key, exceptions);
+        State state;
+        if (exceptions.isEmpty()) {
+            state = isListComplete ? readLedgerState(fleet, key, explanation.inSlice()) : State.UNKNOWN;
+        } else {
+            state = State.valueOf(exceptions.getFirst().state().name());
+        }
         String detail = switch (state) {
             case DELIVERED -> "The office has the current version of the row.";
             case ABSENT -> "The office does not have the row.";
@@ -36,27 +42,31 @@ record RowStatusReader(Source source, Replica.LoadedStore store, String officeId
                         : "The office has not yet applied the removal of the row.";
             case PARKED, HELD, RETAINED ->
                 "The row is " + state.name().toLowerCase(Locale.ROOT) + " at the office: "
-                        + exception.orElseThrow().reason();
+                        + exceptions.getFirst().reason();
             case UNKNOWN ->
                 "This relay cannot tell whether the office is current in the row; 'slicerelay status' shows the state of both.";
         };
         return new RowStatus(explanation.inSlice(), explanation.lines(), state, detail);
     }
 
-    private Optional<ExceptionEntry> findException(byte[] key) throws SQLException {
+    /** Adds the office's entries for {@code key} to {@code matches}. Returns false if its list is incomplete. */
+    private boolean collectExceptions(byte[] key, List<ExceptionEntry> matches) throws SQLException {
         Table table = store.ledger().getSchema().getTable(tableIndex);
         List<String> keyValues = PostgresText.formatKey(table, key);
-        List<ExceptionEntry> matches = new ArrayList<>();
-        OfficeExceptions.scanEntries(source, officeId, (_, entry) -> {
-            if (entry.key().equals(keyValues) && entry.table().equals(table.getDisplayName())) {
-                matches.add(entry);
-            }
-        });
-        return matches.stream().findFirst();
+        return OfficeExceptions.scanRenamedEntries(
+                        source,
+                        officeId,
+                        true,
+                        TableIds.fromSchema(store.ledger().getSchema()),
+                        (tableName, entry) -> {
+                            if (entry.key().equals(keyValues) && tableName.equals(table.getDisplayName())) {
+                                matches.add(entry);
+                            }
+                        })
+                .isEmpty();
     }
 
-    private State readLedgerState(byte[] key, boolean inSlice) throws SQLException {
-        FleetStatus fleet = FleetStatus.read(source);
+    private State readLedgerState(FleetStatus fleet, byte[] key, boolean inSlice) throws SQLException {
         Position position = fleet.getPosition(officeId);
         if (position.equals(Position.NONE)) {
             return inSlice ? State.UNDELIVERED : State.ABSENT;

@@ -19,6 +19,7 @@ final class CredentialSynchronizer {
     private final CredentialFiles files;
     private Credentials stored;
     private String revision = "";
+    private boolean isSourceLoaded;
     private boolean saveFailed;
     private volatile View view;
 
@@ -27,7 +28,7 @@ final class CredentialSynchronizer {
      *
      * @param bySecretHash each token under the hash of its secret and, during a rotation, of its next secret
      * @param aheadOfSource whether the source lacks some of them
-     * @param restorePending whether any relay has reported that it is ahead of the source
+     * @param restorePending whether any relay has reported that it is ahead of the source, or a restore is loading the tables
      */
     record View(
             Credentials credentials,
@@ -59,7 +60,7 @@ final class CredentialSynchronizer {
             return false;
         }
         CredentialTables.runInSnapshot(connection, () -> mergeStored(connection));
-        revision = storedRevision;
+        revision = isSourceLoaded ? storedRevision : "";
         saveCredentials();
         return true;
     }
@@ -69,7 +70,8 @@ final class CredentialSynchronizer {
         if (saveFailed) {
             saveCredentials();
         }
-        boolean repairDue = view.credentials().hasRevocationsFor(stored) || isRestoreDue() || isReportDue();
+        boolean repairDue =
+                isSourceLoaded && (view.credentials().hasRevocationsFor(stored) || isRestoreDue() || isReportDue());
         if (repairDue) {
             CredentialTables.runLocked(connection, () -> repairSource(connection));
         }
@@ -78,6 +80,10 @@ final class CredentialSynchronizer {
 
     private Credentials repairSource(Connection connection) throws SQLException {
         Credentials merged = mergeStored(connection);
+        if (!isSourceLoaded) {
+            revision = "";
+            return merged;
+        }
         if (merged.hasRevocationsFor(stored)) {
             LOG.info("Repeating the revocations that the source has lost");
             CredentialTables.restoreRevocations(connection, merged, stored);
@@ -101,7 +107,8 @@ final class CredentialSynchronizer {
     }
 
     private Credentials mergeStored(Connection connection) throws SQLException {
-        boolean restorePending = CredentialTables.isRestorePending(connection);
+        isSourceLoaded = CredentialTables.hasLoadedTables(connection);
+        boolean restorePending = !isSourceLoaded || CredentialTables.isRestorePending(connection);
         stored = CredentialTables.readCredentials(connection);
         long installationId = stored.settings().installationId();
         Credentials known = view.credentials().settings().installationId() == installationId

@@ -54,6 +54,11 @@ final class CredentialTables {
         return Sql.queryOneRow(connection, getSql("read-restore-pending.sql"), row -> row.getBoolean(1));
     }
 
+    /** Returns false while a restore may still load rows, which changes no revision and fails on a row that a relay has inserted. */
+    static boolean hasLoadedTables(Connection connection) throws SQLException {
+        return Sql.queryOneRow(connection, getSql("has-loaded-tables.sql"), row -> row.getBoolean(1));
+    }
+
     static void setRestorePending(Connection connection, boolean pending) throws SQLException {
         Sql.executeUpdate(connection, getSql("store-restore-pending.sql"), pending);
     }

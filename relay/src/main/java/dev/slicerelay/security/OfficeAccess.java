@@ -38,8 +38,18 @@ public final class OfficeAccess {
 
     /** Returns nothing unless the token is valid for its office, according to the latest copy of the credentials. */
     public Optional<Grant> findGrant() {
-        return Optional.ofNullable(findCredential(authenticator.getView()))
-                .map(credential -> credential.presence().toGrant());
+        CredentialSynchronizer.View view = authenticator.getView();
+        return Optional.ofNullable(findCredential(view))
+                .map(credential -> credential.presence().toGrant())
+                .map(grant -> grant.scope() == Grant.Scope.SUSPENDED && hasUnsuspendedToken(view)
+                        ? grant.markSuperseded()
+                        : grant);
+    }
+
+    private boolean hasUnsuspendedToken(CredentialSynchronizer.View view) {
+        return view.credentials().tokens().values().stream()
+                .anyMatch(other -> other.officeId().equals(token.officeId())
+                        && other.presence().toGrant().scope() != Grant.Scope.SUSPENDED);
     }
 
     /** Returns a token to send to the office, once. Call it again after a confirmation and after any change. */

@@ -63,11 +63,15 @@ public final class Sql {
         }
     }
 
-    /** Runs a query that always returns a row. */
+    /** Runs a query that returns a row unless a restore has yet to load its table. */
     public static <T> T queryOneRow(
             Connection connection, String sql, RowMapper<T> mapper, @Nullable Object... parameters)
             throws SQLException {
-        return queryRows(connection, sql, mapper, parameters).getFirst();
+        List<T> rows = queryRows(connection, sql, mapper, parameters);
+        if (rows.isEmpty()) {
+            throw new SQLException("a query of the source returned no row, as it does during a restore", "02000");
+        }
+        return rows.getFirst();
     }
 
     public static long queryLong(Connection connection, String sql, @Nullable Object... parameters)

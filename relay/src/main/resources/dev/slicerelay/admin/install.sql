@@ -9,6 +9,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.relay_state (
 );
 -- Distinguishes the publisher's connection from a later one with the same process id.
 ALTER TABLE slicerelay.relay_state ADD COLUMN IF NOT EXISTS backend_start timestamptz;
+-- See SavedPauses.
+ALTER TABLE slicerelay.relay_state ADD COLUMN IF NOT EXISTS saved_pause_revision bigint NOT NULL DEFAULT 0;
 
 CREATE TABLE IF NOT EXISTS slicerelay.office_state (
     office_id text,
@@ -32,6 +34,13 @@ CREATE TABLE IF NOT EXISTS slicerelay.exception_page (
     is_last boolean NOT NULL,
     entries text NOT NULL,
     PRIMARY KEY (office_id, relay, list_id, page_index)
+);
+
+-- The office's schema, whose table names the entries have. It is NULL for an empty page, and for one of format version 5 or earlier.
+ALTER TABLE slicerelay.exception_page ADD COLUMN IF NOT EXISTS schema_hash bigint;
+CREATE TABLE IF NOT EXISTS slicerelay.exception_schema (
+    schema_hash bigint PRIMARY KEY,
+    table_ids text NOT NULL
 );
 
 -- Entries quote source rows, so they are hidden from pg_read_all_data as the journal is.

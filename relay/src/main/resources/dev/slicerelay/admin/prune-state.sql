@@ -6,6 +6,9 @@ WITH superseded AS (
     RETURNING o.office_id, o.relay
 ), pages AS (
     DELETE FROM slicerelay.exception_page WHERE (office_id, relay) IN (TABLE superseded)
+), schemas AS (
+    DELETE FROM slicerelay.exception_schema s
+    WHERE NOT EXISTS (SELECT FROM slicerelay.exception_page p WHERE p.schema_hash = s.schema_hash)
 )
 DELETE FROM slicerelay.relay_state
 WHERE updated_at < now() - interval '1 day' AND relay NOT IN (SELECT relay FROM slicerelay.office_state)

@@ -3,8 +3,9 @@ BEGIN
     -- The new revision leads to a catalog state, whose horizon starts an epoch of a new lineage.
     UPDATE slicerelay.installation
     SET history_accepted_at = greatest(clock_timestamp(), history_accepted_at + interval '1 microsecond'),
-        rules_revision = rules_revision + 1, restore_seen_at_state = NULL;
+        accepting_server_started_at = pg_postmaster_start_time(), rules_revision = rules_revision + 1, restore_seen_at_state = NULL;
     UPDATE slicerelay.epoch SET superseded = true WHERE NOT superseded;
+    UPDATE slicerelay.lost_lineage SET superseded = true WHERE NOT superseded;
     -- After a dump and restore, the stored transaction ids and object ids belong to another cluster.
     IF (SELECT origin <> slicerelay.get_origin() FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) THEN
         SET LOCAL lock_timeout = '200ms';

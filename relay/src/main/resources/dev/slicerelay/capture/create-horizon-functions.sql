@@ -31,6 +31,14 @@ BEGIN
     id := (coalesce(lineage_id, id) >> 32 << 32) | (id & 4294967295);
 END $$;
 
+-- See History.supersededMicros.
+CREATE OR REPLACE FUNCTION slicerelay.get_superseded_micros() RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT coalesce((
+        SELECT slicerelay.to_micros(history_accepted_at) FROM slicerelay.installation
+        WHERE accepting_server_started_at = pg_postmaster_start_time()
+            AND NOT EXISTS (SELECT FROM slicerelay.epoch WHERE follows_clock_reset AND NOT superseded)), 0)
+$$;
+
 -- Changes with every write to a catalog row that describes the given objects, with the rules and pauses, and with each run of the
 -- server. VACUUM and ANALYZE update pg_class in place, which keeps xmin. STABLE makes it use the caller's snapshot.
 -- It also changes when a relation takes one of vacant_names, or the schema of such a relation is renamed.

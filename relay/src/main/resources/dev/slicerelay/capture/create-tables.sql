@@ -58,6 +58,16 @@ UPDATE slicerelay.epoch SET superseded = true WHERE first_horizon < (
     SELECT max(first_horizon) FROM slicerelay.epoch, slicerelay.installation
     WHERE format_version = 3 AND server_started_at < history_accepted_at);
 
+-- The run of the server in which accept-history last ran. No restore or failover has followed the acceptance while that run lasts.
+ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS accepting_server_started_at timestamptz;
+UPDATE slicerelay.installation SET accepting_server_started_at = pg_catalog.pg_postmaster_start_time()
+WHERE format_version < 6 AND history_accepted_at BETWEEN pg_catalog.pg_postmaster_start_time() AND pg_catalog.now();
+-- The lineages that a relay or an office has had, and of which this source has no epoch. superseded is as in epoch.
+CREATE TABLE IF NOT EXISTS slicerelay.lost_lineage (
+    lineage bigint PRIMARY KEY,
+    superseded boolean NOT NULL
+);
+
 -- Every backup of an earlier format version must get the same scope, and commands that precede those of a later backup.
 UPDATE slicerelay.installation SET pause_scope = lpad(to_hex(id), 32, '0')::uuid
 FROM (SELECT id FROM slicerelay.epoch ORDER BY first_horizon LIMIT 1) first_epoch WHERE format_version IN (3, 4);

@@ -11,6 +11,10 @@ WITH session AS (
         -- A plain-text dump that waits at a statement in the exact form of pg_dump.
         OR application_name = 'psql' AND wait_event_type = 'Lock'
             AND query ~ '^(ALTER TABLE (IF EXISTS |)ONLY .+\..+ DROP CONSTRAINT |DROP TRIGGER (IF EXISTS |)slicerelay_capture_)[^,]+;$')
+        -- Only a member of a table's owner can drop its foreign keys. The owner of a dropped relation is unknown.
+        AND (SELECT bool_or(pg_has_role(a.usesysid, relowner, 'MEMBER') IS NOT FALSE)
+            FROM unnest((SELECT relations FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1)) watched(id)
+            LEFT JOIN pg_class c ON c.oid = watched.id) IS NOT FALSE
 )
 SELECT pid, coalesce(relation, 0), is_script, coalesce(
     query ~* '(^|;)\s*((ALTER\s[^;]*\s|)DROP\s|CREATE OR REPLACE VIEW|SELECT pg_catalog.lo_unlink)',

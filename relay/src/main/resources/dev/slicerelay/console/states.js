@@ -8,6 +8,7 @@ const STATE_SEVERITIES = {
   duplicated: 'bad',
   needs_upgrade: 'bad',
   failing: 'bad',
+  suspended: 'bad',
   disconnected: 'bad',
   down: 'bad',
   paused: 'bad',

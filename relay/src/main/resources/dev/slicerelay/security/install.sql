@@ -57,6 +57,14 @@ CREATE TABLE IF NOT EXISTS slicerelay.revocation (
     office_id text
 );
 ALTER TABLE slicerelay.revocation ADD COLUMN IF NOT EXISTS revoked_at timestamptz NOT NULL DEFAULT pg_catalog.now();
+-- Before format version 6, a relay could insert a row that a restore then loaded too, so that the primary key failed.
+DO $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conrelid = 'slicerelay.revocation'::regclass AND contype = 'p') THEN
+        DELETE FROM slicerelay.revocation later USING slicerelay.revocation earlier WHERE later.id = earlier.id AND later.ctid > earlier.ctid;
+        ALTER TABLE slicerelay.revocation ADD PRIMARY KEY (id);
+    END IF;
+END $$;
 
 CREATE OR REPLACE FUNCTION slicerelay.record_revocation() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE

@@ -1,4 +1,3 @@
--- Not ON CONFLICT: while a dump is being restored, the table has its rows before its primary key.
 INSERT INTO slicerelay.revocation (id, office_id)
 SELECT * FROM unnest(?::text[], ?::text[]) EXCEPT SELECT id, office_id FROM slicerelay.revocation;
 DELETE FROM slicerelay.credential WHERE uid::text IN (SELECT id FROM slicerelay.revocation);

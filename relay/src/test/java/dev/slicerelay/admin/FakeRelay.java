@@ -4,6 +4,7 @@ import dev.slicerelay.capture.Installer;
 import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.TableIds;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.rules.Definition;
@@ -78,6 +79,11 @@ public final class FakeRelay implements RelayOperations {
     @Override
     public boolean retryParked(String officeId) {
         return !sessions.isEmpty();
+    }
+
+    @Override
+    public TableIds listTables() {
+        return new TableIds(0, List.of(new TableIds.Entry(1, "branch")));
     }
 
     @Override

@@ -170,6 +170,19 @@ final class StatePublisherTest {
     }
 
     @Test
+    void waitIncludesAnAnnouncedListOfTheSameLength() throws Exception {
+        storePage(publisher, true, true, "old");
+        storePage(publisher, true, false);
+        reportParkedRows(1);
+
+        OfficeWaiter.Outcome outcome =
+                OfficeWaiter.waitForOffices(source, List.of(), TIMEOUT, _ -> storePage(publisher, true, true, "new"));
+
+        assertThat(outcome.complete()).isTrue();
+        assertThat(readReasons()).containsExactly("new");
+    }
+
+    @Test
     void waitEndsWhileExceptionsKeepChanging() throws Exception {
         reportParkedRows(2);
         long startNanos = System.nanoTime();

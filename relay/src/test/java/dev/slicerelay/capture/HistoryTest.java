@@ -8,6 +8,7 @@ import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.TcpProxy;
 import java.io.IOException;
@@ -130,6 +131,35 @@ class HistoryTest {
         }
     }
 
+    @Test
+    void acceptanceUnderFastClockSupersedesNoLaterAcceptance(@TempDir Path directory) throws SQLException {
+        try (PostgresServer server = PostgresServer.start()) {
+            Database database = createSource(server);
+            try (TestFeed feed = TestFeed.start(database)) {
+                new Installer(feed.source).acceptHistory();
+                copyWhileStopped(server, server.getDataDirectory(), directory.resolve("backup"));
+                insertItem(database, feed, 1);
+                new Installer(feed.source).acceptHistory();
+                Position lost = insertItem(database, feed, 2);
+                long lostAcceptedMicros = Installation.readHistory(feed.source).acceptedMicros();
+                copyWhileStopped(server, directory.resolve("backup"), server.getDataDirectory());
+                insertItem(database, feed, 3);
+                // As if the corrected clock had reached the first acceptance between the lost position and the restore.
+                database.execute("UPDATE slicerelay.installation SET history_accepted_at = pg_postmaster_start_time()");
+
+                History history = Installation.readHistory(feed.source);
+                assertThat(history.supersedesPosition(lost)).isFalse();
+                assertThat(history.supersedesPosition(lost, lostAcceptedMicros)).isFalse();
+
+                new Installer(feed.source).acceptHistory();
+                database.execute("UPDATE slicerelay.installation SET history_accepted_at = now() - interval '2 hours'");
+                assertThat(Installation.readHistory(feed.source).supersedesPosition(lost))
+                        .as("after an acceptance under a slow clock")
+                        .isTrue();
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void acceptanceOutlastsRestartAndJournalRepair(boolean losesAcceptance, @TempDir Path directory)
@@ -162,6 +192,32 @@ class HistoryTest {
                 assertThat(history.supersedesPosition(lost, history.acceptedMicros()))
                         .isTrue();
             }
+        }
+    }
+
+    @Test
+    void unreportedLineageNeedsAcceptanceAfterRestart(@TempDir Path directory) throws SQLException {
+        try (PostgresServer server = PostgresServer.start()) {
+            String url = createSource(server).jdbcUrl();
+            copyWhileStopped(server, server.getDataDirectory(), directory.resolve("backup"));
+            Position lost = acceptAndAppendHorizon(url);
+            copyWhileStopped(server, directory.resolve("backup"), server.getDataDirectory());
+            acceptAndAppendHorizon(url);
+            server.restart();
+
+            try (Source source = Source.open(url)) {
+                boolean isSuperseded = Installation.readHistory(source).supersedesPosition(lost);
+                KnownIssue.expectFailure(
+                        "An offline office can need a second `accept-history`",
+                        () -> assertThat(isSuperseded).isTrue());
+            }
+        }
+    }
+
+    private static Position acceptAndAppendHorizon(String url) throws SQLException {
+        try (Source source = Source.open(url)) {
+            new Installer(source).acceptHistory();
+            return Horizons.appendHorizon(source);
         }
     }
 

@@ -12,6 +12,7 @@ import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -20,10 +21,14 @@ class DroppedKeyTransferTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
-    @Test
-    void transferOutlastsUpdateOfParentUnderDroppedKey() {
+    private final Database source = fixture.getSource();
+    private RelayProcess relay;
+    private TcpProxy link;
+    private OfficeProcess office;
+
+    @BeforeEach
+    void startCluster() {
         fixture.allowWarning(FaultWarnings.LOST_RELAY);
-        Database source = fixture.getSource();
         LocalCluster cluster = fixture.getCluster();
         source.execute("""
                 CREATE TABLE branch (id int PRIMARY KEY, city text);
@@ -31,17 +36,25 @@ class DroppedKeyTransferTest {
                 INSERT INTO branch VALUES (1, 'Leeds')""");
         fixture.installRules(
                 "{offices: branch, rules: [{table: branch, all_offices: true}, {table: price, all_offices: true}]}");
-        RelayProcess relay = cluster.startRelay();
-        TcpProxy link = cluster.startProxy(relay.getPort());
-        OfficeProcess office = cluster.startOffice(
+        relay = cluster.startRelay();
+        link = cluster.startProxy(relay.getPort());
+        office = cluster.startOffice(
                 "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(link.getAddress()));
         fixture.awaitExactSlices();
+    }
+
+    private void beginTransfer(int hashesPerRow) {
         long startByteCount = link.getDownstreamByteCount();
         link.setBandwidth(100_000);
-        source.execute(
-                "INSERT INTO price SELECT n / 100, 1, string_agg(sha256(int4send(n)), '') FROM generate_series(1, 400000) n GROUP BY 1");
+        source.execute("INSERT INTO price SELECT n / " + hashesPerRow
+                + ", 1, string_agg(sha256(int4send(n)), '') FROM generate_series(1, 400000) n GROUP BY 1");
         Polling.waitUntil(
                 "the transfer has begun", TIMEOUT, () -> link.getDownstreamByteCount() > startByteCount + 50_000);
+    }
+
+    @Test
+    void transferOutlastsUpdateOfParentUnderDroppedKey() {
+        beginTransfer(100);
 
         source.execute("BEGIN; ALTER TABLE price DROP CONSTRAINT owner; UPDATE branch SET city = 'York'; COMMIT");
         Polling.waitUntil(
@@ -50,5 +63,28 @@ class DroppedKeyTransferTest {
 
         fixture.awaitExactSlices();
         assertThat(office.readLog()).doesNotContain("were paused");
+    }
+
+    @Test
+    void transferResumesWhileDroppedKeyIsPending() {
+        beginTransfer(10);
+        ActivationTest.suppressActivation(source);
+        link.blackholeAfter(8_000_000);
+        link.setBandwidth(Long.MAX_VALUE);
+        Polling.waitUntil("the break", TIMEOUT, link::isBlackholed);
+
+        source.execute("BEGIN; ALTER TABLE price DROP CONSTRAINT owner; UPDATE branch SET city = 'York'; COMMIT");
+        Polling.waitUntil(
+                "deliveries wait",
+                TIMEOUT,
+                () -> fixture.readJson("status").toString().contains("deliveries wait for the switch"));
+        link.dropConnections();
+        link.heal();
+
+        Polling.waitUntil("the remaining rows", TIMEOUT, () -> link.getDownstreamByteCount() > 12_800_000);
+        assertThat(office.getDatabase().queryRows("SELECT city FROM branch")).containsExactly("Leeds");
+        source.execute("ALTER TABLE price ADD CONSTRAINT owner FOREIGN KEY (branch_id) REFERENCES branch");
+        fixture.awaitExactSlices();
+        assertThat(link.getDownstreamByteCount()).isLessThan(19_000_000);
     }
 }

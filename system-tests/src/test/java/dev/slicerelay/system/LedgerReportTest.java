@@ -3,6 +3,7 @@ package dev.slicerelay.system;
 import static dev.slicerelay.system.RestoreFixture.RULES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.system.RestoreFixture.BackupKind;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
@@ -91,8 +92,114 @@ class LedgerReportTest {
         assertLedgerFails("another history");
     }
 
+    @Test
+    void exceptionsFollowRenamedTableWhoseNameIsReused() {
+        source.execute("CREATE TABLE unit (id int PRIMARY KEY); INSERT INTO unit VALUES (9)");
+        OfficeProcess paused =
+                fixture.startCluster(DatabaseKind.SQLITE, RULES + "  - {table: unit, all_offices: true}\n");
+        List<OfficeProcess> online = List.of(cluster.startOffice("2", DatabaseKind.SQLITE));
+        parkCustomer(paused);
+        cluster.runHelperCommand("pause", "--office", "1").requireSuccess();
+
+        source.execute("ALTER TABLE customer RENAME TO client");
+        cluster.waitForOffices(online);
+        assertParkedIn("client");
+
+        base.installRules(RULES.replace("customer", "client") + "  - {table: unit, all_offices: true}\n");
+        source.execute("ALTER TABLE unit RENAME TO customer");
+        cluster.waitForOffices(online);
+        // The new session knows only the hash of the office's schema.
+        String listQuery = "SELECT list_id FROM slicerelay.exception_page WHERE office_id = '1'";
+        List<String> listIds = source.queryRows(listQuery);
+        paused.restart();
+        Polling.waitUntil(
+                "a new list",
+                ClusterFixture.TIMEOUT,
+                () -> !source.queryRows(listQuery).equals(listIds));
+        assertParkedIn("client");
+        assertThat(explainCustomer("9")).isEqualTo("delivered");
+
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        cluster.waitForOffices(List.of(paused));
+        assertParkedIn("client");
+    }
+
+    @Test
+    void ledgerAddsExceptionsBeforeItComparesRowCounts() {
+        source.execute("CREATE TABLE unit AS SELECT 1 AS id");
+        OfficeProcess missing =
+                fixture.startCluster(DatabaseKind.SQLITE, RULES + "  - {table: unit, all_offices: true}\n");
+        OfficeProcess extra = cluster.startOffice("2", DatabaseKind.SQLITE);
+        base.awaitExactSlices();
+        parkCustomer(missing);
+        extra.getDatabase()
+                .execute("CREATE TRIGGER refuse BEFORE DELETE ON customer BEGIN SELECT raise(ABORT, 'refused'); END");
+        source.execute("DELETE FROM customer WHERE id = 4; INSERT INTO branch VALUES (3)");
+        cluster.waitForOffices(List.of(missing, extra));
+        cluster.runHelperCommand("pause", "--office", "1", "2").requireSuccess();
+        List<OfficeProcess> online = List.of(cluster.startOffice("3", DatabaseKind.SQLITE));
+        cluster.waitForOffices(online);
+
+        assertThat(cluster.runHelperCommand("ledger", "--office", "2").stdout()).contains("Office 2 holds");
+
+        base.installRules(RULES, "--allow-removal");
+        cluster.waitForOffices(online);
+        assertThat(cluster.runHelperCommand("ledger", "--office", "1").stderr()).contains("has not applied a change");
+    }
+
+    @Test
+    void officeRepeatsListThatTheSourceHasLost() {
+        base.allowWarning(FaultWarnings.UNPUBLISHED_STATE);
+        parkCustomer(fixture.startCluster(DatabaseKind.SQLITE, RULES));
+
+        // As after a failover to a standby that has every horizon, but not the list.
+        source.execute("DELETE FROM slicerelay.exception_page");
+        source.execute("SELECT pg_terminate_backend(backend_pid) FROM slicerelay.relay_state");
+
+        base.awaitExceptions("parked customer 9");
+    }
+
+    @Test
+    void incompleteExceptionListGivesNoAnswer() {
+        OfficeProcess office = fixture.startCluster(DatabaseKind.SQLITE, RULES);
+        parkCustomer(office);
+        office.stop();
+        Polling.waitUntil(
+                "the office is disconnected",
+                ClusterFixture.TIMEOUT,
+                () -> !base.readJson("status").at("/offices/0/connected").asBoolean());
+        // As if the office had stopped between its acknowledgement and its list.
+        source.execute("UPDATE slicerelay.exception_page SET entries = '[]'");
+
+        assertThat(explainCustomer("9")).isEqualTo("unknown");
+        assertLedgerFails("has not reported all");
+    }
+
+    private void parkCustomer(OfficeProcess office) {
+        base.allowWarning("[Pp]arked");
+        office.getDatabase().execute("CREATE UNIQUE INDEX by_name ON customer (name)");
+        source.execute("INSERT INTO customer VALUES (9, 1, 'Ada')");
+        base.awaitExceptions("parked customer 9");
+        cluster.waitForOffices(List.of(office));
+    }
+
+    private void assertParkedIn(String table) {
+        assertThat(explainRow(table, "9")).isEqualTo("parked");
+        assertThat(base.readJson("ledger", "--office", "1", "--table", table))
+                .map(JsonNode::asText)
+                .containsExactlyInAnyOrder("1", "2", "3");
+        assertThat(base.readJson("ledger", "--office", "1").path("tables"))
+                .filteredOn(counts -> counts.path("parkedCount").asLong() > 0)
+                .map(counts -> counts.path("table").asText() + " " + counts.path("rowCount"))
+                .containsExactly(table + " 3");
+    }
+
     private String explainCustomer(String key) {
-        return base.readJson("explain", "--office", "1", "--table", "customer", "--key", key)
+        return explainRow("customer", key);
+    }
+
+    private String explainRow(String table, String key) {
+        return base.readJson("explain", "--office", "1", "--table", table, "--key", key)
                 .path("state")
                 .asText();
     }

@@ -77,6 +77,41 @@ class RestoreDetectionTest {
         assertThat(tryAppendHorizon()).isEmpty();
     }
 
+    @Test
+    void restoreByRoleWithoutCapturedTableDelaysNoMigration() throws SQLException {
+        createDump("--format=custom", "--table=archive");
+        Database archivist = source.createRole("archivist", "");
+        String role = source.getRoleName("archivist");
+        superuser.execute("GRANT CREATE ON SCHEMA public TO " + role + "; ALTER TABLE archive OWNER TO " + role
+                + "; GRANT SELECT ON archive TO " + source.name());
+        CompletableFuture<CommandResult> restore;
+        try (Connection _ = lockArchive("ACCESS SHARE")) {
+            restore = startBlockedProgram(archivist, "pg_restore", "--clean", "--no-owner", dumpFile.toString());
+            owner.execute(DROP_KEY);
+
+            assertThat(tryAppendHorizon()).isEmpty();
+        }
+        restore.join().requireSuccess();
+    }
+
+    @Test
+    void killedRestoreOfOtherTableIsTakenForRestoreOfCapturedTable() throws SQLException {
+        createDump("--format=custom", "--table=archive");
+        try (Connection _ = lockArchive("ACCESS SHARE")) {
+            CompletableFuture<CommandResult> restore =
+                    startBlockedProgram(owner, "pg_restore", "--clean", dumpFile.toString());
+            owner.execute(DROP_KEY);
+            assertThat(tryAppendHorizon()).contains(REFUSAL);
+            killBlockedProgram(restore);
+        }
+
+        String refusal = tryAppendHorizon();
+
+        KnownIssue.expectFailure(
+                "A foreign key that is dropped beside pg_restore",
+                () -> assertThat(refusal).isEmpty());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void interruptedRestoreNeedsInit(boolean hidesQuery) throws SQLException {
@@ -124,12 +159,16 @@ class RestoreDetectionTest {
         try (Connection _ = lockArchive("ACCESS SHARE")) {
             CompletableFuture<CommandResult> restore = startBlockedProgram(access, program, arguments);
             assertThat(tryAppendHorizon()).contains(REFUSAL);
-            superuser.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-                    + " WHERE datname = current_database() AND wait_event_type = 'Lock'");
-            assertThat(restore.join().exitStatus()).isNotZero();
-            awaitRestoreSessions("true", 0);
+            killBlockedProgram(restore);
         }
         assertRefusedUntilInit();
+    }
+
+    private void killBlockedProgram(CompletableFuture<CommandResult> restore) {
+        superuser.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+                + " WHERE datname = current_database() AND wait_event_type = 'Lock'");
+        assertThat(restore.join().exitStatus()).isNotZero();
+        awaitRestoreSessions("true", 0);
     }
 
     private void assertRefusedUntilInit() throws SQLException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.system.RestoreFixture.BackupKind;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -73,6 +74,11 @@ class RestoredPauseTest {
         source.execute("INSERT INTO customer VALUES (9, 1, 'lost')");
         base.awaitExactSlices();
         fixture.restoreBackup(BackupKind.PHYSICAL);
+
+        assertAcceptanceOutlastsRestart();
+    }
+
+    private void assertAcceptanceOutlastsRestart() {
         runCommand("pause", "--office", "1");
         fixture.acceptHistory();
         fixture.startRelay();
@@ -85,6 +91,34 @@ class RestoredPauseTest {
         runCommand("resume", "--all");
 
         base.awaitExactSlices();
+    }
+
+    @Test
+    void pauseOutlastsImmediateLossOfRelayAndSource() {
+        fixture.startCluster(DatabaseKind.SQLITE, RULES);
+        fixture.createBackup(BackupKind.PHYSICAL);
+        base.awaitExactSlices();
+
+        runCommand("pause", "--office", "1");
+        fixture.getRelay().kill();
+        fixture.restoreSource(BackupKind.PHYSICAL);
+        fixture.startRelay();
+
+        assertThat(base.readJson("status").at("/offices/0/pauseReason").asText())
+                .isNotEmpty();
+    }
+
+    @Test
+    void acceptanceCoversLineageThatOnlyPausedOfficeReports() {
+        fixture.startCluster(DatabaseKind.SQLITE, RULES);
+        fixture.createBackup(BackupKind.PHYSICAL);
+        fixture.acceptHistory();
+        source.execute("INSERT INTO customer VALUES (9, 1, 'lost')");
+        base.awaitExactSlices();
+        fixture.restoreBackup(BackupKind.PHYSICAL);
+        FileTrees.deleteTree(fixture.getRelay().getDataDirectory());
+
+        assertAcceptanceOutlastsRestart();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture.feed;
 
 import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Retries;
 import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
@@ -96,9 +97,10 @@ final class JournalMaintainer implements AutoCloseable {
                 connection,
                 Sql.getResource(JournalMaintainer.class, "rotate-journal.sql"),
                 getRotationIntervalMillis());
-        // A restore creates the triggers itself, before the marker, and fails if they exist.
+        // A restore creates the triggers itself, and fails if they exist. A parallel one may create the marker first.
         if (Sql.queryOneRow(
-                connection, Sql.getResource(Horizons.class, "has-restore-marker.sql"), row -> row.getBoolean(1))) {
+                        connection, Sql.getResource(Horizons.class, "has-restore-marker.sql"), row -> row.getBoolean(1))
+                && !Installation.hasNewOrigin(connection)) {
             Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "protect-segments.sql"));
         }
     }

@@ -34,6 +34,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -72,6 +73,8 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     // Owned by the capture thread.
     private final ReadContext context;
     private final OfficeRowTracker officeRowTracker;
+    private Position checkpointPosition = Position.NONE;
+    private @Nullable SourceReader lastReader;
     private String coveredSnapshot = "";
     private boolean requiresStandbys;
     private Duration clockPeriod = Duration.ZERO;
@@ -180,6 +183,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public Optional<SourceReader> resumeReader(Position position, Definition definition) throws SQLException {
+        checkpointPosition = position;
         Optional<Horizon> horizon = Horizons.findHorizon(getConnection(), position);
         if (horizon.isEmpty()) {
             return Optional.empty();
@@ -191,6 +195,9 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public SourceReader copySource(ChangeSink sink) throws SQLException {
+        Installation.recordLostLineages(
+                getConnection(),
+                List.of(checkpointPosition, lastReader == null ? Position.NONE : lastReader.getPosition()));
         // The rebuild ends the lease of these records.
         officeRowTracker.trackHorizons(getConnection(), 0, Long.MAX_VALUE);
         lease.beginRebuild(getConnection());
@@ -322,7 +329,8 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     }
 
     private SourceReader createReader(FeedPoint point) {
-        return new PostgresReader(this, context, point);
+        lastReader = new PostgresReader(this, context, point);
+        return lastReader;
     }
 
     private void recordProgress() {
