@@ -7,6 +7,7 @@ import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
@@ -219,12 +220,50 @@ final class DatabaseWriter implements AutoCloseable {
                 to,
                 true,
                 chunks);
+        indexChildren(work, expectedRowCount);
         switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
             case ApplyStrategy.Sql strategy -> runWork(work, strategy);
             case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
                 if (!tryMerge(work, chunks, expectedRowCount)) {
                     runWork(work, fallback);
                 }
+            }
+        }
+    }
+
+    /** Commits each of the {@link ChildIndexes} by itself, so that its table lock ends before {@code work} of {@code rowCount} rows. */
+    private void indexChildren(TransactionWork work, long rowCount) throws SQLException {
+        if (storedSchema == null
+                || (rowCount < ChildIndexes.MIN_SCAN_COUNT && work.schema().equals(storedSchema))) {
+            return;
+        }
+        List<String> statements = List.of();
+        try {
+            LocalCatalog catalog = executor.findCatalog(dialect.readCatalogVersion());
+            statements = new ChildIndexes(dialect, work, storedSchema.tables().size())
+                    .listStatements(catalog == null ? dialect.readCatalog() : catalog);
+        } catch (SQLException e) {
+            LOG.debug("Cannot look for local foreign keys without an index", e);
+        } finally {
+            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+        }
+        for (String statement : statements) {
+            dialect.getTransactions().beginTransaction();
+            try {
+                if (dialect.getTransactions().hasConcurrentWriters()) {
+                    // Local writers queue behind the lock request.
+                    dialect.getSession().executeSql("SET LOCAL lock_timeout = '2s'");
+                } else {
+                    pollExternalWrites();
+                }
+                dialect.getSession().executeSql(statement);
+                dialect.getTransactions().commitTransaction();
+                dialect.getWriteMonitor().recordCommit();
+                executor.invalidateBinding();
+                LOG.info("Indexed a local foreign key: {}", statement);
+            } catch (SQLException e) {
+                LOG.warn("A local foreign key slows removals, and {} failed: {}", statement, dialect.describeError(e));
+                runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
             }
         }
     }
@@ -307,9 +346,11 @@ final class DatabaseWriter implements AutoCloseable {
         if (executor.hasSchemaProblems()) {
             executor.invalidateBinding();
         }
-        runWork(
-                new TransactionWork(storedSchema, local, retryPass.createStep(local.pending()), state::position, false),
-                ApplyStrategy.Isolating.SAVEPOINTS);
+        TransactionWork work =
+                new TransactionWork(storedSchema, local, retryPass.createStep(local.pending()), state::position, false);
+        checkStorage();
+        indexChildren(work, getExceptionCount(ExceptionEntry.State.RETAINED));
+        runWork(work, ApplyStrategy.Isolating.SAVEPOINTS);
         return retryPass.hasMoreSteps();
     }
 

@@ -1,0 +1,80 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A delivery does not scan a large local table once for each row that it removes. */
+class UnindexedChildTest extends OfficeTestBase {
+    @BeforeEach
+    void createNotes() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("other: id integer", "item: id integer"));
+        deliverRange("+item|", 1, 600);
+        office.executeSql(
+                "CREATE TABLE note (item_id integer REFERENCES item ON DELETE CASCADE)",
+                "INSERT INTO note SELECT a.id FROM item a, item b WHERE a.id <= 100");
+    }
+
+    @Test
+    void indexesTheForeignKeyBeforeManyRemovals() throws SQLException {
+        deliverRange("-item|", 100, 600);
+
+        assertThat(listIndexes()).hasSize(1);
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|100");
+        assertThat(office.queryRows("SELECT count(*) FROM item")).containsExactly("100");
+
+        office.setSchema(TestSchemas.parseSchema("other: id integer", "article: id bigint"));
+        office.reconcileRows("article|1");
+        assertThat(office.queryRows("SELECT count(*) FROM note JOIN article ON id = item_id"))
+                .containsExactly("60000");
+    }
+
+    @Test
+    void indexesTheForeignKeyBeforeTheRemovalOfItsParentTable() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("other: id integer"));
+        deliverRange("+other|", 1, 1);
+
+        assertThat(listIndexes()).hasSize(1);
+        assertThat(office.queryRows("SELECT count(*) FROM item")).containsExactly("100");
+    }
+
+    @Test
+    void addsNoIndexForOtherDeliveries() throws SQLException {
+        deliverRange("+item|", 601, 1200);
+        deliverRange("+other|", 1, 600);
+        deliverRange("-other|", 1, 600);
+        deliverRange("-item|", 101, 130);
+
+        assertThat(listIndexes()).isEmpty();
+    }
+
+    @Test
+    void deliversWithoutTheIndexBesideAnOpenLocalTransaction() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite has one writer");
+        office.executeSql("BEGIN", "INSERT INTO note VALUES (1)");
+
+        deliverRange("-item|", 251, 600);
+
+        assertThat(office.queryRows("SELECT count(*) FROM item")).containsExactly("250");
+    }
+
+    private void deliverRange(String prefix, int firstId, int lastId) {
+        office.setExpectedRowCount(lastId - firstId + 1);
+        office.deliverChanges(IntStream.rangeClosed(firstId, lastId)
+                .mapToObj(id -> prefix + id)
+                .toList());
+    }
+
+    private List<String> listIndexes() throws SQLException {
+        return office.queryRows(
+                engine == Engine.SQLITE
+                        ? "SELECT name FROM sqlite_schema WHERE type = 'index' AND tbl_name = 'note'"
+                        : "SELECT indexname FROM pg_indexes WHERE tablename = 'note'");
+    }
+}
