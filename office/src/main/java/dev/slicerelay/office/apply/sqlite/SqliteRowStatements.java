@@ -51,7 +51,6 @@ final class SqliteRowStatements implements RowStatements {
     private final ForeignKeyActions localKeys;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private Function<BoundTable, List<LocalCatalog.LocalForeignKey>> localActionKeys = _ -> List.of();
-    private boolean alwaysAborting;
     private boolean ignoringChecks;
     private boolean hasGuards;
     private boolean hasLargeCache;
@@ -68,14 +67,6 @@ final class SqliteRowStatements implements RowStatements {
         guard = new SqliteTriggerGuard(session);
         actionGuard = new SqliteActionGuard(session);
         localKeys = new ForeignKeyActions(session);
-    }
-
-    /** Makes every write override the conflict clauses of the tables that its triggers write to. */
-    void setAlwaysAborting(boolean value) {
-        if (alwaysAborting != value) {
-            alwaysAborting = value;
-            tableStatements.clear();
-        }
     }
 
     @Override
@@ -382,7 +373,7 @@ final class SqliteRowStatements implements RowStatements {
     private TableStatements getStatements(BoundTable table) {
         TableStatements statements = tableStatements.get(table);
         if (statements == null) {
-            statements = new TableStatements(table, table.getSqlName(), alwaysAborting);
+            statements = new TableStatements(table, table.getSqlName());
             tableStatements.put(table, statements);
         }
         return statements;

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -315,6 +316,17 @@ public final class SqliteTableDefinition {
 
     private static int findKeyword(List<String> tokens, String keyword) {
         return tokens.stream().map(SqliteTableDefinition::toKeyword).toList().indexOf(keyword);
+    }
+
+    /** Replaces the last keyword of each ON CONFLICT ROLLBACK in {@code sql}, with its leading white space, by {@code policy}. */
+    static String replaceRollbackPolicy(String sql, String policy) {
+        List<String> keywords = new ArrayList<>(List.of("", ""));
+        return TOKEN.matcher(sql).replaceAll(token -> {
+            boolean isPolicy = toKeyword(token.group()).equals("ROLLBACK")
+                    && keywords.reversed().subList(0, 2).equals(List.of("CONFLICT", "ON"));
+            splitTokens(token.group()).forEach(text -> keywords.add(toKeyword(text)));
+            return Matcher.quoteReplacement(isPolicy ? policy : token.group());
+        });
     }
 
     private static String toKeyword(String token) {

@@ -31,6 +31,7 @@ final class SqliteTransactions extends Transactions {
     private final SqliteWriteMonitor monitor;
     private final OrphanScanner orphans;
     private final RollbackTriggers rollbackTriggers;
+    private final RollbackClauses rollbackClauses;
     private final MachineQueue queue = MachineQueue.forCurrentUser();
     /** Null for a reader. */
     private @Nullable WriteAheadLog log;
@@ -47,6 +48,7 @@ final class SqliteTransactions extends Transactions {
         this.monitor = monitor;
         orphans = new OrphanScanner(session);
         rollbackTriggers = new RollbackTriggers(session);
+        rollbackClauses = new RollbackClauses(dialect);
         log = writtenFile == null ? null : WriteAheadLog.openLog(writtenFile, session, queue::isContended);
     }
 
@@ -69,7 +71,7 @@ final class SqliteTransactions extends Transactions {
             enforcingForeignKeys = enforcesForeignKeys;
         }
         rollbackTriggers.beginTransaction();
-        rowStatements.setAlwaysAborting(false);
+        rollbackClauses.beginTransaction();
         if (isLoad
                 && session.queryLong("PRAGMA page_count") * session.queryLong("PRAGMA page_size")
                         <= MAX_MEMORY_JOURNAL_FILE_BYTES) {
@@ -114,8 +116,7 @@ final class SqliteTransactions extends Transactions {
     @Override
     public SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException {
         rollbackTriggers.replaceTriggers();
-        rowStatements.setAlwaysAborting(
-                session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%CONFLICT%ROLLBACK%'"));
+        rollbackClauses.replaceClauses();
         Map<TableName, Long> initialCounts = new HashMap<>();
         for (TableName table : schema.getTablesWithUncheckedKeys()) {
             initialCounts.put(table, orphans.countOrphans(table));
@@ -146,6 +147,7 @@ final class SqliteTransactions extends Transactions {
         rowStatements.getLocalKeys().checkReferences();
         rowStatements.dropGuards();
         rollbackTriggers.restoreTriggers();
+        rollbackClauses.restoreClauses();
         getLog().commitTransaction();
     }
 

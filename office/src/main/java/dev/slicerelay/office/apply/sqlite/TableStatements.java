@@ -63,7 +63,7 @@ final class TableStatements {
      * A table's own ON CONFLICT clause is overridden, since REPLACE would delete other rows. The override also replaces the
      * policy of each statement in the table's triggers, so a table with triggers has a guard of {@link SqliteTriggerGuard} instead.
      */
-    TableStatements(BoundTable bound, String sqlName, boolean alwaysAborting) {
+    TableStatements(BoundTable bound, String sqlName) {
         table = bound.getTable();
         boundColumns = table.columns().stream()
                 .map(column -> SqliteValueCodec.getBoundColumn(
@@ -71,11 +71,8 @@ final class TableStatements {
                 .toList();
         this.sqlName = sqlName;
         writableColumns = bound.getWritableColumns();
-        conflictPolicy = alwaysAborting
-                        || (hasConflictClause(bound.getLocal())
-                                && !bound.getLocal().hasTriggers())
-                ? " OR ABORT"
-                : "";
+        conflictPolicy =
+                hasConflictClause(bound.getLocal()) && !bound.getLocal().hasTriggers() ? " OR ABORT" : "";
     }
 
     /** Returns the text that follows the keyword INSERT or UPDATE. */

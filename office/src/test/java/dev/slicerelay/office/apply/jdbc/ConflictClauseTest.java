@@ -11,6 +11,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A SQLite table's ON CONFLICT clauses never act, and the policies of its triggers' statements do. */
 class ConflictClauseTest {
     @ParameterizedTest
+    @ValueSource(strings = {"", " > item.id"})
+    void rollbackClauseOfALocalTableParksOnlyTheRowThatViolatesIt(String newReference, @TempDir Path directory)
+            throws SQLException {
+        try (TestOffice office = new TestOffice(TestOffice.Engine.SQLITE, directory)) {
+            String definition =
+                    "CREATE TABLE log (code UNIQUE on conflict /* once */ rollback DEFAULT 'ON CONFLICT ROLLBACK')";
+            office.setSchema(TestSchemas.parseSchema("item: id bigint; code text; parent bigint"));
+            office.deliverChanges("+item|1|a|1", "+item|2|b|1", "+item|3|c|1");
+            office.executeSql(
+                    definition,
+                    "ALTER TABLE item ADD shelf NOT NULL ON CONFLICT ROLLBACK DEFAULT 0",
+                    "CREATE TABLE queue (id integer PRIMARY KEY)",
+                    "CREATE TRIGGER queue_update AFTER UPDATE ON item BEGIN INSERT OR REPLACE INTO queue VALUES (1);"
+                            + " INSERT INTO log VALUES (new.code); END");
+
+            office.setSchema(TestSchemas.parseSchema("item: id bigint; code text; parent bigint" + newReference));
+            office.deliverChanges("~item|1|x|1", "~item|2|x|1", "~item|3|y|1");
+            office.retryExceptions();
+
+            assertThat(office.listExceptions()).containsExactly("PARKED item|2");
+            assertThat(office.queryRows("SELECT code FROM log")).containsExactlyInAnyOrder("x", "y");
+            assertThat(office.queryRows("SELECT sql FROM sqlite_schema WHERE name = 'log'"))
+                    .containsExactly(definition);
+            assertThat(office.queryRows("SELECT sql FROM sqlite_schema WHERE name = 'item'")
+                            .getFirst())
+                    .contains("shelf NOT NULL ON CONFLICT ROLLBACK");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"REPLACE", "IGNORE", "FAIL", "ROLLBACK"})
     void keepsThePolicyOfATriggerStatement(String policy, @TempDir Path directory) throws SQLException {
         try (TestOffice office = new TestOffice(TestOffice.Engine.SQLITE, directory)) {
