@@ -1,7 +1,9 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -46,6 +48,31 @@ class InheritanceChildTest {
                         "1|y|parent", "2|x|parent", "3|z|null", "1|a|child", "2|b|child", "3|c|child");
         assertThat(office.computeDifference(List.of("item|1|y", "item|2|x", "item|3|z", "part|1|3")))
                 .isEmpty();
+    }
+
+    @Test
+    void temporaryChildOfAnotherSessionDoesNotPreventARename() throws SQLException {
+        office.executeSql("CREATE TEMP TABLE draft () INHERITS (item)", "INSERT INTO draft VALUES (9, 'd')");
+
+        office.setSchema(TestSchemas.parseSchema(
+                "article: id integer; name text", "part: id integer; item_id integer > article.id"));
+        office.reconcileRows("article|2|2");
+
+        assertThat(office.queryRows("SELECT name FROM article")).containsExactlyInAnyOrder("2", "a", "b", "c", "d");
+    }
+
+    @Test
+    void addsAColumnBesideATemporaryChildOfAnotherSession() throws SQLException {
+        office.executeSql("CREATE TEMP TABLE draft () INHERITS (item)");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; name text; size integer"));
+
+        KnownIssue.expectFailure(
+                "A temporary inheritance child delays a migration",
+                () -> assertThatCode(() -> office.reconcileRows("item|2|2|5")).doesNotThrowAnyException());
+
+        office.executeSql("DROP TABLE draft");
+        office.reconcileRows("item|2|2|5");
+        assertThat(office.queryRows("SELECT id, size FROM ONLY item")).containsExactly("2|5");
     }
 
     @ParameterizedTest

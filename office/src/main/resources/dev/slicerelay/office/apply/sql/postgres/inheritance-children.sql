@@ -6,3 +6,5 @@ FROM unnest(?::text[], ?::text[]) input (namespace, name)
 JOIN pg_namespace n ON n.nspname = input.namespace::name
 JOIN pg_class t ON t.relnamespace = n.oid AND t.relname = input.name::name AND t.relkind = 'r'
 JOIN pg_inherits ON inhparent = t.oid
+-- No session can alter the temporary tables of another.
+JOIN pg_class child ON child.oid = inhrelid AND child.relpersistence <> 't'
