@@ -85,6 +85,9 @@ public abstract class SchemaStatements {
         return Optional.empty();
     }
 
+    /** Converts the saved values of the local columns that reference {@code from}, if the database compares their stored forms. */
+    public void convertSavedReferences(TableName table, Column from, Column to) throws SQLException {}
+
     /** Stores the result of {@code query} in a table, which the caller must drop in the same transaction. */
     public abstract void createScratchTable(String sqlName, String query) throws SQLException;
 

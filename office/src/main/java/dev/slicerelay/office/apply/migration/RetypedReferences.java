@@ -39,6 +39,10 @@ final class RetypedReferences {
         for (TableMapping mapping : mappings) {
             for (ColumnMapping column : mapping.columns()) {
                 Column previous = column.previous();
+                if (previous != null && column.retyped()) {
+                    dialect.getSchemaStatements()
+                            .convertSavedReferences(dialect.getTableName(mapping.table()), previous, column.column());
+                }
                 if (previous != null
                         && column.retyped()
                         && !mapping.listKeyColumns().contains(column)) {

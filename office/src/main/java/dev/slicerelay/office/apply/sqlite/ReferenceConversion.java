@@ -70,6 +70,29 @@ final class ReferenceConversion {
                 "iif(" + name + " IN (" + String.join(" UNION ", queries) + "), " + name + ", " + converted + ")"));
     }
 
+    /** Converts the saved values that reference {@code column}, unless one would be rounded. Their parents may have been removed too. */
+    void convertSavedValues(TableName table, String column) throws SQLException {
+        String converted = formatValue.apply("value");
+        String condition = " WHERE table_name = ? COLLATE NOCASE AND column_name = ? COLLATE NOCASE";
+        for (ChildColumn child : listChildColumns(table, column)) {
+            String tableName = child.key().child().name();
+            if (visitedColumns.add(Map.entry(child.key().child(), child.name()))
+                    && !dialect.getSession()
+                            .queryList(
+                                    "SELECT DISTINCT value, " + converted + " FROM _slicerelay_local_value" + condition,
+                                    result -> Rounding.isRounded(result.getObject(1), result.getObject(2)),
+                                    tableName,
+                                    child.name())
+                            .contains(true)) {
+                dialect.getSession()
+                        .executeUpdate(
+                                "UPDATE _slicerelay_local_value SET value = " + converted + condition,
+                                tableName,
+                                child.name());
+            }
+        }
+    }
+
     private boolean mergesValues(TableName table, String column) throws SQLException {
         return dialect.getSession()
                         .queryLong("SELECT count(DISTINCT " + SqlText.quoteName(column) + ") - count(DISTINCT "

@@ -218,6 +218,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public void convertSavedReferences(TableName table, Column from, Column to) throws SQLException {
+        UnaryOperator<String> formatValue = name -> SqliteConversions.formatConversion(
+                from, new Column(to.id(), name, to.kind(), to.scale(), to.sqlType(), false));
+        new ReferenceConversion(dialect, formatValue, (_, _) -> false).convertSavedValues(table, from.name());
+    }
+
+    @Override
     public void createScratchTable(String sqlName, String query) throws SQLException {
         PlaceholderCollations.runWithCollations(
                 session, () -> session.executeSql("CREATE TEMP TABLE " + sqlName + " AS " + query));

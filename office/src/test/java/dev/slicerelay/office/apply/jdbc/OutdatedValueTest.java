@@ -170,6 +170,54 @@ class OutdatedValueTest extends OfficeTestBase {
                 "A retained key or reference is rounded", () -> assertThat(rate).isIn("7.25", "725"));
     }
 
+    @Test
+    void referencedTimestampsThatShareADateAreConvertedOrReported() throws SQLException {
+        migrateTable(
+                "item: id integer; due timestamp without time zone unique",
+                "item|1|2024-02-29 09:00:00",
+                "item|2|2024-02-29 10:00:00");
+        office.executeSql(
+                "CREATE TABLE note (due timestamp REFERENCES item (due))", "INSERT INTO note SELECT due FROM item");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; due date unique"));
+        office.deliverChunks(office.computeDifference(List.of("item|1|2024-02-29")));
+        if (office.getDatabase().getReport().auditRequested()) {
+            office.reconcileRows("item|1|2024-02-29");
+        }
+
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED item|1", "RETAINED item|2");
+        assertThat(office.queryRows("SELECT id FROM item JOIN note USING (due)"))
+                .containsExactlyInAnyOrder("1", "2");
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        office.getDatabase().storeFreshness(Instant.now());
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT id FROM item WHERE due = '2024-02-29'"))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"due,true", "due,false", "id,true", "id,false"})
+    void savedLocalReferenceFollowsTheTypeOfItsParent(String parentColumn, boolean keepsParent) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("slot: id date; due date unique", "item: id integer"));
+        office.reconcileRows("slot|2024-02-29|2024-02-29", "item|1");
+        office.executeSql(
+                "ALTER TABLE item ADD booked date REFERENCES slot (" + parentColumn + ")",
+                "UPDATE item SET booked = '2024-02-29'");
+        office.deliverChanges("-item|1");
+        if (!keepsParent) {
+            office.deliverChanges("-slot|2024-02-29");
+        }
+
+        office.setSchema(TestSchemas.parseSchema(
+                "slot: id timestamp without time zone; due timestamp without time zone unique", "item: id integer"));
+        office.reconcileRows("slot|2024-02-29 00:00:00|2024-02-29 00:00:00");
+        office.deliverChanges("+item|1");
+
+        assertThat(office.queryRows("SELECT item.id FROM item JOIN slot ON booked = slot." + parentColumn))
+                .containsExactly("1");
+    }
+
     private void addNote() throws SQLException {
         office.executeSql("CREATE TABLE note (id integer REFERENCES item)", "INSERT INTO note VALUES (2)");
     }
