@@ -58,9 +58,10 @@ final class InstalledLabels {
                 if (current.equals(Optional.of(written)) && entry.getKey() == where.index()) {
                     return;
                 }
-                if (installed.sql().equals(where.sql())
-                        && current.isPresent()
-                        && !current.get().equals(written)) {
+                if (current.isPresent()
+                        && !current.get().equals(written)
+                        && (installed.sql().equals(where.sql())
+                                || (entry.getKey() == where.index() && keepsFormerName(installed, where)))) {
                     renamed = current.get();
                 }
             }
@@ -69,6 +70,15 @@ final class InstalledLabels {
             throw new PredicateException("an enum label was renamed, so the installed predicate is now " + renamed
                     + "; write the current names, which \"slicerelay rules show\" prints");
         }
+    }
+
+    /** Returns whether {@code where}, an edit of {@code installed}, has a label's former name and lacks its current one. */
+    private boolean keepsFormerName(BoundPredicate installed, RulesFile.Where where) throws SQLException {
+        PredicateTokens installedTokens = new PredicateTokens(installed.sql());
+        PredicateTokens tokens = new PredicateTokens(where.sql());
+        return followLabels(where.index()).stream()
+                .anyMatch(label -> tokens.hasToken(installedTokens.getNextString(label.tokenIndex()))
+                        && !tokens.hasToken(label.literal()));
     }
 
     /**

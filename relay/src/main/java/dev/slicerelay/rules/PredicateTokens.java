@@ -70,7 +70,20 @@ final class PredicateTokens {
 
     /** Replaces the first string literal at or after the index {@code start}. */
     void replaceNextString(int start, String literal) {
-        texts.set(start + kinds.subList(start, kinds.size()).indexOf(Kind.STRING), literal);
+        texts.set(findNextString(start), literal);
+    }
+
+    /** Returns the first string literal at or after the index {@code start}. */
+    String getNextString(int start) {
+        return texts.get(findNextString(start));
+    }
+
+    boolean hasToken(String text) {
+        return texts.contains(text);
+    }
+
+    private int findNextString(int start) {
+        return start + kinds.subList(start, kinds.size()).indexOf(Kind.STRING);
     }
 
     /** Returns whether the current token is now() or current_timestamp. */
