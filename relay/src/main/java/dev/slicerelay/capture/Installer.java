@@ -80,10 +80,10 @@ public final class Installer {
     }
 
     /**
-     * Returns the installed rules if they withhold a table, and {@code rules} repeats them to complete an upgrade or a move of the
-     * source. The operator has no choice but to run that init, so it must not approve the table.
+     * Returns the installed rules if {@code rules} repeats them to complete an upgrade or a move of the source. The operator has no
+     * choice but to run that init, so it must neither approve a table nor refuse the rules that relays follow.
      */
-    private Optional<CompiledRules> findWithholdingRules(RulesFile rules) throws SQLException {
+    private Optional<CompiledRules> findRepeatedRules(RulesFile rules) throws SQLException {
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             Installation.BoundText stored =
                     Installation.findBoundText(snapshot, false).orElse(null);
@@ -97,9 +97,7 @@ public final class Installer {
             }
             Compilation compilation =
                     RulesCompiler.compile(snapshot, RulesFile.parse(stored.text()), stored.bindings());
-            return compilation.tablesAwaitingInit().isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(new CompiledRules(stored.text(), compilation));
+            return Optional.of(new CompiledRules(stored.text(), compilation));
         } catch (ConfigurationException _) {
             // The installed rules no longer fit, or their release had no approval.
             return Optional.empty();
@@ -165,8 +163,9 @@ public final class Installer {
     }
 
     private CompiledRules selectRules(RulesFile rules) throws SQLException {
-        Optional<CompiledRules> installed = findWithholdingRules(rules);
-        if (installed.isPresent()) {
+        Optional<CompiledRules> installed = findRepeatedRules(rules);
+        if (installed.isPresent()
+                && !installed.get().compilation().tablesAwaitingInit().isEmpty()) {
             return installed.get();
         }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
@@ -174,6 +173,8 @@ public final class Installer {
                     rules.getText(),
                     RulesCompiler.rebind(
                             snapshot, rules, Installation.findBindings(snapshot).orElse(null)));
+        } catch (ConfigurationException e) {
+            return installed.orElseThrow(() -> e);
         }
     }
 

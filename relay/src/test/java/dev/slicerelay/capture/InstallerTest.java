@@ -72,6 +72,20 @@ class InstallerTest {
     }
 
     @Test
+    void migrationAcceptsShownRulesThatNeedTheirBindings() throws SQLException {
+        database.execute("ALTER TABLE unit ADD cost int, ADD memo text");
+        String rules = TestFeed.formatRules("unit") + "\ntables: {unit: {exclude_columns: [cost, memo]}}\n";
+        TestFeed.installRules(database, rules);
+        database.execute("ALTER TABLE unit DROP memo; UPDATE slicerelay.installation SET format_version = 4");
+
+        TestFeed.installRules(database, rules);
+
+        assertThat(database.queryLong("SELECT format_version FROM slicerelay.installation"))
+                .isEqualTo(SourceSchema.VERSION);
+        assertThatThrownBy(() -> TestFeed.installRules(database, rules)).hasMessageContaining("memo");
+    }
+
+    @Test
     void migrationApprovesNoTable() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("unit"));
         database.execute("CREATE TABLE staff (id int PRIMARY KEY); ALTER TABLE unit ADD editor int REFERENCES staff;"

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,7 +44,9 @@ final class EditedPredicateTest {
     @ParameterizedTest
     @ValueSource(strings = {"level <> 'private'", "level NOT IN ('hidden', 'private')", "level = 'open'"})
     void acceptsOtherPredicates(String predicate) throws SQLException {
-        String sql = runInit(predicate).definition().rules().getFirst().filter().sql();
+        String sql = requireNonNull(
+                        runInit(predicate).definition().rules().getFirst().filter())
+                .sql();
 
         assertThat(fixture.queryTexts("SELECT id FROM public.sale WHERE " + sql))
                 .containsExactly("1");
