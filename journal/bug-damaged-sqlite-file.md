@@ -12,4 +12,7 @@ was stopped, or a merge has found it invalid, and delivers nothing while a page 
 whole file each time, so damage to the free list that arises later can still go unnoticed, as it does for any SQLite writer. A table whose
 index needs a function or collation of the application is not checked.
 
-**Test.** `DamagedFileTest`.
+Beyond 500,000 rows, an audit runs `quick_check` instead, which overlooks a wrong entry in an intact page. For a million rows and two
+indexes, the `sqlite3` shell needed 7.5 s of CPU time for the full check and 0.2 s for the quick one, and a reconciliation waits for it.
+
+**Test.** `DamagedFileTest`, whose `comparisonOfALargeSliceFailsOnAWrongIndexEntry` is expected to fail.

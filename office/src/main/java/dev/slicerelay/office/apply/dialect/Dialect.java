@@ -67,8 +67,13 @@ public interface Dialect extends AutoCloseable {
         return List.of();
     }
 
-    /** Throws if the storage of {@code table} or of its indexes is damaged, or once {@code isCancelled} returns true. */
-    default void checkTableStorage(TableName table, BooleanSupplier isCancelled) throws SQLException {}
+    /**
+     * Throws if the storage of {@code table} or of its indexes is damaged, or once {@code isCancelled} returns true.
+     *
+     * @param comparesIndexEntries whether it also looks up each row in each index
+     */
+    default void checkTableStorage(TableName table, boolean comparesIndexEntries, BooleanSupplier isCancelled)
+            throws SQLException {}
 
     /** Throws if the storage has damage that a write could spread. It may read the whole database. */
     default void checkWritableStorage() throws SQLException {}

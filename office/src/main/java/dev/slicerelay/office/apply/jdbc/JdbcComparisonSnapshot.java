@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot {
     private static final Logger LOG = LoggerFactory.getLogger(JdbcComparisonSnapshot.class);
 
+    /** Looking up each row in each index takes several times as long as the scan, which a reconciliation waits for. */
+    private static final long MAX_INDEX_CHECK_ROW_COUNT = 500_000;
+
     private final Dialect reader;
     private final @Nullable Schema stored;
     private final Schema schema;
@@ -101,7 +104,10 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                     : scanStoredRows(table, mapping, pendingKeyHashes, consumer);
             if (!scannedTables.get(table)) {
                 if (mapping != null && schema.equals(stored)) {
-                    reader.checkTableStorage(mapping.local().name(), closed::get);
+                    reader.checkTableStorage(
+                            mapping.local().name(),
+                            storedRowCount + rowCount <= MAX_INDEX_CHECK_ROW_COUNT,
+                            closed::get);
                 }
                 orphanFree = orphanFree
                         && mapping != null

@@ -19,8 +19,10 @@ final class IntegrityCheck {
 
     private IntegrityCheck() {}
 
-    /** Throws if the pages of {@code table} or of its indexes are damaged, or an index disagrees with the rows. */
-    static void checkTable(SqlSession session, TableName table, BooleanSupplier isCancelled) throws SQLException {
+    /** Throws if the pages of {@code table} or of its indexes are damaged, or if {@code comparesIndexEntries} and an index lacks a row. */
+    static void checkTable(
+            SqlSession session, TableName table, boolean comparesIndexEntries, BooleanSupplier isCancelled)
+            throws SQLException {
         ProgressHandler.setHandler(session.getConnection(), PROGRESS_INSTRUCTION_COUNT, new ProgressHandler() {
             @Override
             protected int progress() {
@@ -28,12 +30,14 @@ final class IntegrityCheck {
             }
         });
         try {
-            session.scanRows("PRAGMA main.integrity_check(" + table.toSql() + ")", result -> {
-                if (DAMAGE_MESSAGE.matcher(result.getString(1)).lookingAt()) {
-                    throw new SQLException(
-                            "the database file is damaged in this table or one of its indexes; run PRAGMA integrity_check");
-                }
-            });
+            session.scanRows(
+                    "PRAGMA main." + (comparesIndexEntries ? "integrity_check(" : "quick_check(") + table.toSql() + ")",
+                    result -> {
+                        if (DAMAGE_MESSAGE.matcher(result.getString(1)).lookingAt()) {
+                            throw new SQLException(
+                                    "the database file is damaged in this table or one of its indexes; run PRAGMA integrity_check");
+                        }
+                    });
         } catch (SQLException e) {
             // The check cannot be compiled if an index needs a function or collation of the application.
             if (e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code) {

@@ -106,8 +106,9 @@ final class SqliteDialect implements Dialect {
     }
 
     @Override
-    public void checkTableStorage(TableName table, BooleanSupplier isCancelled) throws SQLException {
-        IntegrityCheck.checkTable(session, table, isCancelled);
+    public void checkTableStorage(TableName table, boolean comparesIndexEntries, BooleanSupplier isCancelled)
+            throws SQLException {
+        IntegrityCheck.checkTable(session, table, comparesIndexEntries, isCancelled);
     }
 
     @Override

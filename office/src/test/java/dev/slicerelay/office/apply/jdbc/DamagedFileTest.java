@@ -2,8 +2,11 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.testkit.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +57,23 @@ class DamagedFileTest {
         assertThatThrownBy(() -> office.computeDifference(List.of("item|1|apple")))
                 .hasMessageContaining("table item")
                 .hasMessageContaining("damaged");
+    }
+
+    @Test
+    void comparisonOfALargeSliceFailsOnAWrongIndexEntry() throws Exception {
+        office.executeSql(
+                "DROP INDEX by_name",
+                "CREATE INDEX by_name ON item (name) WHERE name NOTNULL",
+                "WITH RECURSIVE ids (id) AS (SELECT 2 UNION ALL SELECT id + 1 FROM ids LIMIT 500000) INSERT INTO item SELECT id, NULL FROM ids");
+        int end = findRootPage("by_name") * pageSize;
+        editFile(file -> file.put(end - 1, (byte) 0));
+
+        try (OfficeDatabase.ComparisonSnapshot snapshot = office.getDatabase().openComparison(SCHEMA)) {
+            Throwable error = catchThrowable(() -> snapshot.scanTable(0, _ -> {}));
+            KnownIssue.expectFailure(
+                    "An audit can overlook a damaged SQLite index",
+                    () -> assertThat(error).isNotNull());
+        }
     }
 
     @Test
