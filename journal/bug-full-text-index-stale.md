@@ -12,3 +12,5 @@ That error now parks the row. An index without external content, or with the app
 
 **Test.** In `ColumnDependentsTest`: `fullTextIndexLosesTheWordsOfADroppedColumn`, `fullTextIndexFindsConvertedValues`,
 `inconsistentFullTextIndexParksOnlyItsRows`.
+
+`fullTextIndexWithoutAContentTableLosesTheWordsOfADroppedColumn` is expected to fail: nothing tells which column such an index has.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.Polling;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -109,6 +110,23 @@ class ColumnDependentsTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT rowid FROM search('2')")).containsExactly("2");
         assertThat(office.queryRows("SELECT rowid FROM search('002')")).isEmpty();
+    }
+
+    @Test
+    void fullTextIndexWithoutAContentTableLosesTheWordsOfADroppedColumn() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        migrateTable("item: id integer; body text");
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING fts5(body, content='')",
+                "CREATE TRIGGER index_insert AFTER INSERT ON item BEGIN INSERT INTO search (rowid, body) VALUES (new.id, new.body); END");
+        office.deliverChanges("+item|1|word");
+
+        migrateTable("item: id integer", "item|1");
+
+        List<String> matches = office.queryRows("SELECT rowid FROM search('word')");
+        KnownIssue.expectFailure(
+                "A migration leaves some full-text indexes stale",
+                () -> assertThat(matches).isEmpty());
     }
 
     @Test
