@@ -4,6 +4,7 @@
 
 **Cause.** The [guard](bug-renumbered-offices.md) considered only keys of one column.
 
-**Fix.** It takes the parent column at the office column's index in every key that has it, so delivery pauses here too.
+**Fix.** It takes the parent column at the office column's index in every key that has it, so delivery pauses here too. The same tester pointed the key at another
+table, which left no key to check. That pauses as well, unless foreign keys lead from there to the offices table (`OfficeColumnGuard`).
 
-**Test.** `StaleNameTest.pausesWhenCompositeKeyOfOfficeColumnReferencesAnotherColumn`.
+**Test.** `StaleNameTest.pausesWhenCompositeKeyOfOfficeColumnReferencesAnotherColumn` and the test after it.

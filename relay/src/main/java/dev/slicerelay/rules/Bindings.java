@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param predicates those that have {@code labels}, by the same index
  * @param deliveredTables what offices receive
  * @param maxRemovalPercents by table id
- * @param officeColumnParents for each office_column, the columns of the offices table that its foreign key may reference
+ * @param officeColumnParents for each office_column, the columns of the offices table that its foreign key may reference; and
+ *     under that name with a table's id, those that it has referenced in that table since init
  * @param officeId null in versions 1 and 2, and until the compilation has succeeded
  */
 record Bindings(

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
  *
  * @param bindings opaque text, which is stored with the rules file and passed to later compilations
  * @param identities the source's relation and attributes for each table of the definition's schema
- * @param vacantNames the unqualified names by which another table could replace one of these bindings
+ * @param vacantNames the unqualified names by which another table could replace one of these bindings, and those of bound tables that are not captured
  * @param tablesAwaitingInit the referenced tables that offices do not receive until init has reached them
  * @param excludedTableIds the tables that the rules file excludes
  */

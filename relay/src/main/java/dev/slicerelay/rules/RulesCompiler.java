@@ -195,11 +195,17 @@ public final class RulesCompiler {
                         .map(table -> identities.getIdentity(table.id()))
                         .toList(),
                 current.identities().stream()
-                        .flatMap(identity -> identity.listVacantNames().stream())
+                        .flatMap(identity -> listWatchedNames(identity).stream())
                         .map(TableIdentity.QualifiedName::name)
                         .toList(),
                 followedKeys.listTablesAwaitingInit(builder.getTableIds()),
                 excluded.getTableIds());
+    }
+
+    /** Nothing else would report the rename of a table that the rules name but do not reach, such as an excluded one. */
+    private List<TableIdentity.QualifiedName> listWatchedNames(TableIdentity identity) {
+        boolean isNamed = current.tables().values().stream().anyMatch(table -> table.id() == identity.id());
+        return isNamed && !current.keys().containsKey(identity.id()) ? identity.names() : identity.listVacantNames();
     }
 
     private void recordSchema(Schema schema) {
@@ -299,6 +305,8 @@ public final class RulesCompiler {
                     resolver.followsBindings() ? previous : null,
                     current,
                     entry.argument().line());
+            new OfficeColumnGuard(identities, officeId, resolver.followsBindings() ? previous : null, current)
+                    .bindParentTables(table, column, entry.argument().line());
         }
         return builder.getColumnIndex(table, column.id());
     }

@@ -221,6 +221,20 @@ final class StaleNameTest {
                 .hasMessageContaining("which is not the office id");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {";", "|"})
+    void pausesWhenOfficeColumnReferencesUnrelatedTableInstead(String separator) throws SQLException {
+        fixture.executeScript("""
+                ALTER TABLE sale ADD CONSTRAINT owner FOREIGN KEY (branch_id) REFERENCES branch;
+                CREATE TABLE branch_detail (id int PRIMARY KEY REFERENCES branch)""");
+        runInit(SALES);
+        String repointKey = "ALTER TABLE sale DROP CONSTRAINT owner" + separator
+                + "ALTER TABLE sale ADD CONSTRAINT owner FOREIGN KEY (branch_id) REFERENCES ";
+        applyMigration(repointKey + "branch_detail");
+
+        assertThatThrownBy(() -> applyMigration(repointKey + "card")).hasMessageContaining("now references table card");
+    }
+
     @Test
     void upgradeFromBindingsVersion3KeepsKeyOfReplacedColumnUnfollowed() throws SQLException, JsonProcessingException {
         runInit(UNFOLLOWED_CARDS + "\ntables:\n  sale: {exclude_columns: [cost]}");
