@@ -3,13 +3,16 @@ package dev.slicerelay.office;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.MessageCodec;
 import dev.slicerelay.protocol.OfficeReport;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the exception list after each change.
+ * Sends the exception list after each change, as fast as its {@link ExceptionWindow} allows.
  *
  * <p>A small list goes out at once. A large one goes out one page per call, between deliveries, so it may mix two states of
  * the list. The version has then changed, and a consistent list follows after the throttle interval.
@@ -25,6 +28,8 @@ final class ExceptionReporter {
 
     private final OfficeDatabase database;
     private final RelayLink link;
+    private final ExceptionWindow window;
+    private final Queue<Message.ExceptionPage> unsentMessages = new ArrayDeque<>();
 
     private @Nullable Long sentVersion;
     private boolean sending;
@@ -33,12 +38,17 @@ final class ExceptionReporter {
     private long cursor;
     private long throttledUntilMillis = Long.MIN_VALUE;
 
-    ExceptionReporter(OfficeDatabase database, RelayLink link) {
+    ExceptionReporter(OfficeDatabase database, RelayLink link, ExceptionWindow window) {
+        this.window = window;
         this.database = database;
         this.link = link;
     }
 
-    /** Returns whether a large list is partly sent. */
+    ExceptionWindow getWindow() {
+        return window;
+    }
+
+    /** Returns whether a list is partly sent. */
     boolean isSending() {
         return sending;
     }
@@ -47,7 +57,10 @@ final class ExceptionReporter {
         long entryCount = report.countExceptions();
         long version = database.getExceptionVersion();
         boolean changed = sentVersion == null || sentVersion != version;
-        boolean first = changed && (entryCount <= PAGE_ENTRY_COUNT || (!sending && nowMillis >= throttledUntilMillis));
+        boolean first = changed
+                && unsentMessages.isEmpty()
+                && window.isOpen(nowMillis)
+                && (entryCount <= PAGE_ENTRY_COUNT || (!sending && nowMillis >= throttledUntilMillis));
         if (changed && !first && !isChangeAnnounced && (sending || entryCount == sentEntryCount)) {
             link.send(new Message.ExceptionPage(!sending, false, List.of()));
             isChangeAnnounced = true;
@@ -57,27 +70,34 @@ final class ExceptionReporter {
             sentEntryCount = 0;
             sentVersion = version;
             cursor = 0;
-        } else if (!sending || !link.isWritable()) {
+        } else if (!sending || !link.isWritable() || !window.isOpen(nowMillis)) {
             return;
         }
-        OfficeDatabase.ExceptionPage page = database.readExceptions(cursor, PAGE_ENTRY_COUNT + 1);
-        sendPage(page, first);
-        sentEntryCount += page.entries().size();
-        cursor = page.nextCursor();
-        sending = !page.last();
+        if (unsentMessages.isEmpty()) {
+            OfficeDatabase.ExceptionPage page = database.readExceptions(cursor, PAGE_ENTRY_COUNT + 1);
+            queuePage(page, first);
+            sentEntryCount += page.entries().size();
+            cursor = page.nextCursor();
+        }
+        while (!unsentMessages.isEmpty() && window.isOpen(nowMillis)) {
+            Message.ExceptionPage message = unsentMessages.remove();
+            link.send(message);
+            window.recordPage(MessageCodec.encodeMessage(message).length);
+            sending = !message.last();
+        }
         if (entryCount > PAGE_ENTRY_COUNT) {
             throttledUntilMillis = nowMillis + Math.max(MIN_THROTTLE_MILLIS, entryCount / ENTRIES_PER_THROTTLE_MILLI);
         }
     }
 
     /** Splits a page into messages that stay far below the relay's frame limit. */
-    private void sendPage(OfficeDatabase.ExceptionPage page, boolean firstPage) {
+    private void queuePage(OfficeDatabase.ExceptionPage page, boolean firstPage) {
         boolean first = firstPage;
         List<ExceptionEntry> entries = new ArrayList<>();
         int textLength = 0;
         for (ExceptionEntry entry : page.entries()) {
             if (textLength > MAX_MESSAGE_TEXT_LENGTH) {
-                link.send(new Message.ExceptionPage(first, false, entries));
+                unsentMessages.add(new Message.ExceptionPage(first, false, entries));
                 first = false;
                 entries = new ArrayList<>();
                 textLength = 0;
@@ -89,7 +109,7 @@ final class ExceptionReporter {
             entries.add(new ExceptionEntry(entry.table(), key, entry.state(), reason, blocker, entry.effect()));
             textLength += key.stream().mapToInt(String::length).sum() + reason.length() + blocker.length();
         }
-        link.send(new Message.ExceptionPage(first, page.last(), entries));
+        unsentMessages.add(new Message.ExceptionPage(first, page.last(), entries));
     }
 
     static String truncateText(String text) {

@@ -54,6 +54,7 @@ public final class OfficeSession implements AutoCloseable {
     private long lastMessageMillis;
     private long nextReportMillis;
     private long nextFreshnessCheckMillis;
+    private boolean sendsFreshnessChecks;
     /** The token that this connection's relay has offered, while it cannot be stored. */
     private Message.@Nullable NewToken unstoredToken;
 
@@ -187,10 +188,15 @@ public final class OfficeSession implements AutoCloseable {
      * also retries a token that could not be stored, which a relay offers only once.
      */
     void checkFreshnessIfDue() {
-        if (connection instanceof Welcomed welcomed && getNowMillis() >= nextFreshnessCheckMillis) {
+        sendsFreshnessChecks = true;
+        if (connection instanceof Welcomed welcomed
+                && (getNowMillis() >= nextFreshnessCheckMillis
+                        || welcomed.exceptions().getWindow().needsCheck())) {
             nextFreshnessCheckMillis = getNowMillis() + Message.FreshnessCheck.INTERVAL_MILLIS;
-            welcomed.link()
-                    .send(new Message.FreshnessCheck(environment.wallClock().millis()));
+            Message.FreshnessCheck check =
+                    new Message.FreshnessCheck(environment.wallClock().millis());
+            welcomed.link().send(check);
+            welcomed.exceptions().getWindow().recordCheck(check, getNowMillis());
             if (unstoredToken != null) {
                 storeToken(unstoredToken, welcomed.link());
             }
@@ -245,7 +251,12 @@ public final class OfficeSession implements AutoCloseable {
                     && chunk.table() < requireWelcomed().schema().tables().size() -> receiver.receiveChunk(chunk);
             case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit);
             case Message.FreshnessCheck(long sentMillis)
-            when !receiver.isReceiving() -> database.storeFreshness(Instant.ofEpochMilli(sentMillis));
+            when !receiver.isReceiving() -> {
+                if (connection instanceof Welcomed welcomed) {
+                    welcomed.exceptions().getWindow().recordEcho(sentMillis, getNowMillis());
+                }
+                database.storeFreshness(Instant.ofEpochMilli(sentMillis));
+            }
             case Message.RetryParked _ -> {
                 retries.requestPass(getNowMillis());
                 if (!receiver.isStreaming()) {
@@ -272,7 +283,8 @@ public final class OfficeSession implements AutoCloseable {
         nextFreshnessCheckMillis = getNowMillis();
         relayAcceptedMicros = welcome.acceptedMicros();
         positionAcceptedMicros = Math.min(positionAcceptedMicros, relayAcceptedMicros);
-        connection = new Welcomed(link, schema, new ExceptionReporter(database, link));
+        connection = new Welcomed(
+                link, schema, new ExceptionReporter(database, link, new ExceptionWindow(sendsFreshnessChecks)));
         sendStatusIfChanged();
     }
 
