@@ -11,3 +11,5 @@ An offset in Hello was rejected. It needs a new protocol version, and a resumed 
 **Cost.** Two optional messages in protocol 4. A relay of 0.2.0 rejects one connection of an office that sends them. Each side hashes the part once for each connection.
 
 **Test.** `UnreliableLinkTest`.
+
+A live delivery of few rows had no transfer id, whatever its size, so it never resumed either. It now gets one if it exceeds one turn of encoding.

@@ -20,6 +20,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -448,9 +449,12 @@ final class DeliveryLoop {
         expectedRowCount = begin.expectedRowCount();
         pacer.onDeliveryBegun(runtime.getNanos());
         throttle = createThrottle(transfer);
-        link.send(begin);
         if (transfer.getId() == Transfer.INLINE_ID) {
-            transfer.encodeSmallRows(options.turnBytes()).forEach(link::send);
+            List<Message.Chunk> chunks = transfer.encodeSmallRows(options.turnBytes());
+            link.send(transfer.isComplete() ? begin : transfer.makeResumable(begin, planner.createTransferId()));
+            chunks.forEach(link::send);
+        } else {
+            link.send(begin);
         }
         continueTransfer(transfer);
     }

@@ -58,7 +58,11 @@ final class DeliveryPlanner {
         return new DeliveryWork.Comparing(new Reconciliation(ledger, officeId, from, idGenerator.getAsLong(), scope));
     }
 
-    /** Takes ownership of {@code plan}, which is small enough to resend instead of resuming. */
+    long createTransferId() {
+        return idGenerator.getAsLong();
+    }
+
+    /** Takes ownership of {@code plan}, which has few rows. */
     DeliveryWork createInlineTransfer(Position from, Plan plan) {
         return createTransfer(from, Transfer.INLINE_ID, Phase.LIVE, plan);
     }

@@ -33,7 +33,7 @@ final class Transfer implements AutoCloseable {
     private final ChunkEncoder encoder;
     private final String officeId;
     private final Position from;
-    private final long id;
+    private long id;
     private final SessionStatus.Phase phase;
     private final List<Plan> plans = new ArrayList<>();
     private final ResumeFilter filter;
@@ -126,6 +126,12 @@ final class Transfer implements AutoCloseable {
 
     long getSentByteCount() {
         return cursors.getLast().sentByteCount();
+    }
+
+    /** Gives {@code newId} to an inline transfer that has proved too large to resend, and returns {@code begin} with it. */
+    Message.Begin makeResumable(Message.Begin begin, long newId) {
+        id = newId;
+        return new Message.Begin(from, id, begin.firstChunkIndex(), begin.expectedRowCount());
     }
 
     /** Returns whether the plan still fits an office that reports this transfer's start position in {@code hello}. */

@@ -46,12 +46,28 @@ class UnreliableLinkTest {
         link.blackholeAfter(rowBytes / 4);
         writeRandomBody(rowBytes);
 
-        Polling.waitUntil("the whole row", TIMEOUT, () -> {
+        breakLinkUntilReceived(rowBytes);
+    }
+
+    @Test
+    void liveDeliveryOfFewWideRowsResumes() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        link.blackholeAfter(3_200_000);
+        fixture.commitSql("""
+                INSERT INTO price SELECT n % 200 + 2, 1, string_agg(sha256(int4send(n)), '')
+                FROM generate_series(1, 400000) n GROUP BY 1""");
+
+        breakLinkUntilReceived(12_800_000);
+    }
+
+    /** Ends each connection after a quarter of {@code rowBytes}, until the office has that many bytes of rows. */
+    private void breakLinkUntilReceived(int rowBytes) {
+        Polling.waitUntil("all rows", TIMEOUT, () -> {
             if (link.isBlackholed()) {
                 link.dropConnections();
                 link.blackholeAfter(rowBytes / 4);
             }
-            return office.getDatabase().queryLong("SELECT length(body) FROM price") == rowBytes;
+            return office.getDatabase().queryLong("SELECT sum(length(body)) FROM price") == rowBytes;
         });
         link.heal();
         fixture.awaitExactSlices();
