@@ -30,8 +30,7 @@ saved. Row 2 in `ColumnMigrationTest.localValuesFollowAWiderCopyWithoutThePrevio
 **What stays, and why.** The office never receives a row outside its slice, so it cannot know such a row's new key.
 
 - A retained row therefore has a placeholder. If the key's type has no unused value, or the office cannot generate one, the table is still emptied.
-- If the new key equals the old one in every row that the office can identify, saved values and local references keep their key values. That is wrong if
-  the source renumbered only other rows. Refusing it would strand the saved values in every change to `bigint`.
+- The office cannot see a renumbering of other rows, so [the relay compares the keys](bug-unproven-key-copy.md).
 - An update of a key, or of a row in a table without a key, reaches the office as a delete and an insert. Net differences carry no link between the two,
   and pairing them would be a guess. The values stay saved.
 

@@ -1,6 +1,7 @@
 package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ public sealed interface Message {
      * @param acceptedMicros the {@link Welcome#acceptedMicros} of the history that the office's position belongs to, or
      *     {@link #UNKNOWN_ACCEPTANCE}
      * @param relayId the {@link Welcome#relayId} of the only relay that may accept the session, or {@link #ANY_RELAY}
+     * @param acceptsComparedKeys whether the office knows {@link ComparedKeys}. On the wire it is absent if false.
      */
     record Hello(
             String officeId,
@@ -39,7 +41,8 @@ public sealed interface Message {
             long processId,
             Availability availability,
             long acceptedMicros,
-            long relayId)
+            long relayId,
+            boolean acceptsComparedKeys)
             implements Message {
         public static final long ANY_RELAY = 0;
 
@@ -72,7 +75,8 @@ public sealed interface Message {
                     0,
                     Availability.AVAILABLE,
                     UNKNOWN_ACCEPTANCE,
-                    ANY_RELAY);
+                    ANY_RELAY,
+                    false);
         }
 
         /** Creates the message of an office whose position and counts are unknown. */
@@ -87,7 +91,8 @@ public sealed interface Message {
                     0,
                     availability,
                     UNKNOWN_ACCEPTANCE,
-                    ANY_RELAY);
+                    ANY_RELAY,
+                    false);
         }
     }
 
@@ -128,6 +133,9 @@ public sealed interface Message {
      * comes between {@link Commit} and {@link Ack}. {@code schema} may equal the previous one.
      */
     record NewSchema(Schema schema) implements Message {}
+
+    /** Follows a schema in {@link Welcome} or {@link NewSchema}, if the office accepts it and the relay has compared a key. */
+    record ComparedKeys(KeyComparisons comparisons) implements Message {}
 
     /** Precedes the closing of a connection by the relay. */
     record Rejection(Reason reason, String detail) implements Message {

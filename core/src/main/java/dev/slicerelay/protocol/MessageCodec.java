@@ -3,6 +3,7 @@ package dev.slicerelay.protocol;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
@@ -14,6 +15,7 @@ import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Message.ChunkContinuation;
 import dev.slicerelay.protocol.Message.ChunkPrefix;
 import dev.slicerelay.protocol.Message.Commit;
+import dev.slicerelay.protocol.Message.ComparedKeys;
 import dev.slicerelay.protocol.Message.ComparisonPage;
 import dev.slicerelay.protocol.Message.ComparisonRequest;
 import dev.slicerelay.protocol.Message.EndComparison;
@@ -52,21 +54,7 @@ public final class MessageCodec {
     public static byte[] encodeMessage(Message message) {
         ByteWriter output = new ByteWriter(message instanceof Chunk chunk ? chunk.payload().length + 48 : 64);
         switch (message) {
-            case Hello m ->
-                writeFields(
-                        output,
-                        1,
-                        Message.VERSION,
-                        m.officeId(),
-                        m.secret(),
-                        m.report(),
-                        m.schemaHash(),
-                        m.transferId(),
-                        m.spooledChunkCount(),
-                        m.processId(),
-                        m.availability(),
-                        m.acceptedMicros(),
-                        m.relayId());
+            case Hello m -> writeHello(output, m);
             case Probe m -> writeFields(output, 2, Message.VERSION, m.minReadyMillis(), m.minAcceptedMicros());
             case AdminRequest m -> writeFields(output, 3, Message.VERSION, m.secret(), m.json());
             case AdminResponse m -> writeFields(output, 4, m.json(), m.last());
@@ -101,6 +89,7 @@ public final class MessageCodec {
                         m.query().expectsDifferences());
             case ComparisonPage m -> writeFields(output, 17, m.comparisonId(), m.data(), m.last());
             case EndComparison m -> writeFields(output, 18, m.comparisonId());
+            case ComparedKeys m -> writeFields(output, 23, m.comparisons());
             case FreshnessCheck m -> writeFields(output, 20, m.sentMillis());
             case NewSchema m -> writeFields(output, 19, SchemaCodec.encodeSchema(m.schema()));
         }
@@ -156,7 +145,8 @@ public final class MessageCodec {
                         input.readVarint(),
                         input.readEnum(Hello.Availability.values()),
                         input.readVarint(),
-                        input.readVarint());
+                        input.readVarint(),
+                        input.hasRemaining() && input.readBoolean());
             case 2 -> new Probe(readCount(input), input.readVarint());
             case 3 -> new AdminRequest(input.readBytes(), input.readString());
             case 4 -> new AdminResponse(input.readString(), input.readBoolean());
@@ -192,6 +182,7 @@ public final class MessageCodec {
             case 20 -> new FreshnessCheck(input.readVarint());
             case 21 -> new ChunkPrefix(readCount(input), readCount(input), input.readString());
             case 22 -> new ChunkContinuation();
+            case 23 -> new ComparedKeys(KeyComparisons.readEntries(input));
             default -> throw new MalformedDataException("unknown message type " + type);
         };
     }
@@ -201,6 +192,26 @@ public final class MessageCodec {
                 .putInt(bytes.length + followingLength)
                 .put(bytes)
                 .array();
+    }
+
+    private static void writeHello(ByteWriter output, Hello hello) {
+        writeFields(
+                output,
+                1,
+                Message.VERSION,
+                hello.officeId(),
+                hello.secret(),
+                hello.report(),
+                hello.schemaHash(),
+                hello.transferId(),
+                hello.spooledChunkCount(),
+                hello.processId(),
+                hello.availability(),
+                hello.acceptedMicros(),
+                hello.relayId());
+        if (hello.acceptsComparedKeys()) {
+            output.writeBoolean(true);
+        }
     }
 
     private static void writeChunkHeader(ByteWriter output, Chunk chunk) {
@@ -242,6 +253,7 @@ public final class MessageCodec {
                             value.auditRequested(),
                             value.error(),
                             value.warnings());
+                case KeyComparisons value -> value.writeEntries(output);
                 case Warning value -> writeFields(output, value.kind(), value.text());
                 case ExceptionEntry value ->
                     writeFields(

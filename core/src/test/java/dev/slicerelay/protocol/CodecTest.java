@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
@@ -124,6 +125,14 @@ class CodecTest {
         return bytes;
     }
 
+    @Test
+    void decodesComparedKeys() {
+        Message message = new Message.ComparedKeys(new KeyComparisons(
+                List.of(new KeyComparisons.Entry(1L << 40, 1, 7, true), new KeyComparisons.Entry(2, 3, 4, false))));
+        assertThat(MessageCodec.decodeMessage(MessageCodec.encodeMessage(message)))
+                .isEqualTo(message);
+    }
+
     private static List<Message> generateMessages(Random random) {
         Position position = new Position(generateLong(random), generateLong(random), generateLong(random));
         OfficeReport report = new OfficeReport(
@@ -157,7 +166,8 @@ class CodecTest {
                         generateLong(random),
                         Message.Hello.Availability.DATABASE_UNAVAILABLE,
                         generateLong(random),
-                        generateLong(random)),
+                        generateLong(random),
+                        report.auditRequested()),
                 new Message.Probe(random.nextInt(60_000), random.nextLong(Long.MAX_VALUE)),
                 new Message.AdminRequest(generateBytes(random), "{}"),
                 new Message.AdminResponse("[1]", random.nextBoolean()),

@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
@@ -66,6 +67,9 @@ public final class OfficeSession implements AutoCloseable {
     /** See {@link Message.Hello#acceptedMicros}. It rises only with a commit, which moves the position to that history. */
     private long positionAcceptedMicros = Message.Hello.UNKNOWN_ACCEPTANCE;
 
+    /** Whether a relay has been unable to parse Hello since the last Welcome. One of 0.2.0 does not know its last field. */
+    private boolean isHelloRejected;
+
     /** The comparison executor writes it too. */
     private volatile String error = "";
 
@@ -131,12 +135,15 @@ public final class OfficeSession implements AutoCloseable {
                 processId,
                 Message.Hello.Availability.AVAILABLE,
                 positionAcceptedMicros,
-                relayId));
+                relayId,
+                !isHelloRejected));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
     public void onMessage(Message message) {
         if (message instanceof Message.Rejection rejection) {
+            isHelloRejected |= connection instanceof AwaitingWelcome
+                    && rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR;
             throw new RejectedException(rejection);
         }
         try {
@@ -245,6 +252,8 @@ public final class OfficeSession implements AutoCloseable {
             case Message.Welcome welcome
             when connection instanceof AwaitingWelcome(RelayLink link) -> acceptWelcome(welcome, link);
             case Message.NewSchema(Schema schema) -> replaceSchema(schema);
+            case Message.ComparedKeys(KeyComparisons keys)
+            when connection instanceof Welcomed -> database.setKeyComparisons(keys);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk
             when receiver.isReceiving()
@@ -281,6 +290,8 @@ public final class OfficeSession implements AutoCloseable {
             throw new MalformedDataException("the relay sent no schema to an office that has none");
         }
         nextFreshnessCheckMillis = getNowMillis();
+        isHelloRejected = false;
+        database.setKeyComparisons(KeyComparisons.NONE);
         relayAcceptedMicros = welcome.acceptedMicros();
         positionAcceptedMicros = Math.min(positionAcceptedMicros, relayAcceptedMicros);
         connection = new Welcomed(

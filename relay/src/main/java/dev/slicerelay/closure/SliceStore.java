@@ -3,6 +3,7 @@ package dev.slicerelay.closure;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
@@ -64,6 +65,7 @@ public final class SliceStore implements Slices, AutoCloseable {
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile State state = State.LOADING;
+    private volatile KeyComparisons keyComparisons = KeyComparisons.NONE;
     private BatchWriter writer;
     private boolean acceptsPendingRows;
     private @Nullable CompletableFuture<Position> checkpoint;
@@ -118,6 +120,10 @@ public final class SliceStore implements Slices, AutoCloseable {
         SliceStore sliceStore =
                 new SliceStore(resources, saved, table -> TableGraph.readState(input, table, resources));
         sliceStore.offices.readState(input);
+        // An optional suffix, which checkpoints of 0.2.0 lack.
+        if (input.hasRemaining()) {
+            sliceStore.keyComparisons = KeyComparisons.readEntries(input);
+        }
         resources.getSets().reserveSpareMemory();
         sliceStore.state = State.AWAITING_DEFINITION;
         if (saved.id() == definition.id()) {
@@ -215,6 +221,7 @@ public final class SliceStore implements Slices, AutoCloseable {
         acceptsPendingRows = false;
         boolean addsOfficesTable =
                 next.officesTableReplicated() && !getDefinition().officesTableReplicated();
+        runWrite(() -> keyComparisons = graph.compareKeys(keyComparisons, next));
         runWrite(() -> graph.activateDefinition(next));
         if (addsOfficesTable) {
             // It is new to offices, which may have the rows of another table under its name.
@@ -359,6 +366,7 @@ public final class SliceStore implements Slices, AutoCloseable {
             SavedDefinition.writeDefinition(getDefinition(), output);
             getTables().forEach(table -> table.writeState(output));
             offices.writeState(output);
+            keyComparisons.writeEntries(output);
             graph.flushAllocators();
             checkpoint = resources.startCheckpoint(output.toByteArray());
         }
@@ -410,6 +418,11 @@ public final class SliceStore implements Slices, AutoCloseable {
     @Override
     public Definition getDefinition() {
         return graph.getActive().definition();
+    }
+
+    @Override
+    public KeyComparisons getKeyComparisons() {
+        return keyComparisons;
     }
 
     @Override

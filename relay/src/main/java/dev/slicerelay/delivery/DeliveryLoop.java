@@ -69,6 +69,7 @@ final class DeliveryLoop {
     private boolean isAbsenceCommitted;
 
     private final FreshnessChecks freshnessChecks = new FreshnessChecks();
+    private final KeyComparisonSender keySender = new KeyComparisonSender();
     private final long connectionHorizon;
 
     private SessionSchema schema;
@@ -159,6 +160,8 @@ final class DeliveryLoop {
         slot = officeSlot;
         omissionStartNanos = runtime.getNanos() + (hello.report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
         positionUsable = isPositionUsable;
+        keySender.setAccepted(hello.acceptsComparedKeys());
+        keySender.sendChanges(link, schema, ledger.getKeyComparisons());
         awaitWork(inheritedWork, true, work -> {
             if (!planner.canResume(work, hello) || !gate.admitWork(work)) {
                 work.close();
@@ -336,6 +339,7 @@ final class DeliveryLoop {
         planner = plannerFactory.apply(successor);
         auditor.switchLedger(successor);
         link.send(new Message.NewSchema(successor.getSchema()));
+        keySender.sendChanges(link, schema, ledger.getKeyComparisons());
         link.flush();
         return true;
     }

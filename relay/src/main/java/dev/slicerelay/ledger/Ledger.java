@@ -21,6 +21,7 @@ import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
@@ -210,6 +211,10 @@ public final class Ledger {
 
     public Position getHead() {
         return window.getHead().getPosition();
+    }
+
+    public KeyComparisons getKeyComparisons() {
+        return slices.getKeyComparisons();
     }
 
     public Schema getSchema() {

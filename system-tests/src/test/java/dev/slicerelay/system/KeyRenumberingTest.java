@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.RelayProcess;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local data never goes to another row when the source replaces a key, also if the office cannot see that it renumbers rows. */
 class KeyRenumberingTest {
+    private static final String SWAPPED_IDS = "CASE WHEN id > 2 THEN 7 - id ELSE id END";
     private static final String REPLACE_KEY =
             "ALTER TABLE item DROP id CASCADE; ALTER TABLE item RENAME new_id TO id; ALTER TABLE item ADD PRIMARY KEY (id);";
     private static final String ADD_FOREIGN_KEY = "ALTER TABLE part ADD FOREIGN KEY (item_id) REFERENCES item";
@@ -20,6 +26,7 @@ class KeyRenumberingTest {
     final ClusterFixture fixture = new ClusterFixture();
 
     private final LocalCluster cluster = fixture.getCluster();
+    private RelayProcess relay;
 
     @BeforeEach
     void startRelay() {
@@ -37,7 +44,7 @@ class KeyRenumberingTest {
                   - {table: item, office_column: branch_id}
                   - {table: part, office_column: branch_id}
                 """);
-        cluster.startRelay();
+        relay = cluster.startRelay();
     }
 
     @Test
@@ -63,8 +70,80 @@ class KeyRenumberingTest {
         fixture.awaitExactSlices();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void valuesStaySavedIfOnlyAbsentRowsAreRenumbered(boolean movesKeyFirst) {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2");
+
+        deliverSql(formatNewColumn(SWAPPED_IDS));
+        replaceKey(movesKeyFirst);
+        deliverSql("UPDATE item SET branch_id = 1");
+
+        assertThat(office.queryRows("SELECT name FROM item WHERE shelf <> name"))
+                .isEmpty();
+        assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value"))
+                .containsExactlyInAnyOrder("n3", "n4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void savedValuesFollowACopy(boolean movesKeyFirst) {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2");
+
+        deliverSql(formatNewColumn("id"));
+        replaceKey(movesKeyFirst);
+        deliverSql("UPDATE item SET branch_id = 1");
+
+        assertThat(office.queryRows("SELECT name FROM item WHERE shelf = name")).hasSize(4);
+    }
+
+    @Test
+    void restartedRelayProvesACopyToAnOfficeThatNeverHadBothColumns() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        OfficeProcess office = startOffice(DatabaseKind.SQLITE);
+        deliverSql("UPDATE item SET name = 'same', price = 0, branch_id = 1 + id / 4");
+        office.stop();
+        cluster.startOffice("2", DatabaseKind.SQLITE);
+
+        deliverSql(formatNewColumn("id"));
+        deliverSql(REPLACE_KEY + "UPDATE item SET branch_id = 1;" + ADD_FOREIGN_KEY);
+        relay.stop();
+        relay.start();
+        office.start();
+        cluster.waitForOffices(List.of(office));
+
+        assertThat(office.getDatabase().queryRows("SELECT shelf FROM item ORDER BY id"))
+                .containsExactly("n1", "n2", "n3", "n4");
+    }
+
+    @Test
+    void retainedRowKeepsItsChildIfOneTransactionGivesItsKeyToAnAbsentRow() {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (3)");
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2");
+
+        deliverSql(formatNewColumn(SWAPPED_IDS) + REPLACE_KEY + ADD_FOREIGN_KEY);
+        deliverSql("UPDATE item SET branch_id = 1 WHERE name = 'n4'");
+
+        String parentColumn = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')")
+                .getFirst();
+        assertThat(office.queryRows("SELECT name FROM note JOIN item ON item_id = " + parentColumn))
+                .containsExactly("n3");
+    }
+
     private static String formatNewColumn(String expression) {
         return "ALTER TABLE item ADD new_id bigint; UPDATE item SET new_id = " + expression + ";";
+    }
+
+    private void replaceKey(boolean movesKeyFirst) {
+        if (movesKeyFirst) {
+            deliverSql("ALTER TABLE item DROP CONSTRAINT item_pkey CASCADE, ADD PRIMARY KEY (new_id)");
+            deliverSql("ALTER TABLE item DROP id");
+        } else {
+            deliverSql(REPLACE_KEY + ADD_FOREIGN_KEY);
+        }
     }
 
     private OfficeProcess startOffice(DatabaseKind kind) {

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply;
 
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.DiscardedRows;
@@ -37,6 +38,9 @@ public interface OfficeDatabase extends AutoCloseable {
      */
     void applyDelivery(
             Schema schema, Position from, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount);
+
+    /** Sets the relay's comparisons, by which later migrations keep local data with rows that the office cannot identify. */
+    default void setKeyComparisons(KeyComparisons comparisons) {}
 
     /**
      * Retries some of the parked, held and retained rows in one transaction. Returns true if the pass over all of them

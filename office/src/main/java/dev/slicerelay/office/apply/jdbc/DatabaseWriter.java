@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
@@ -201,6 +202,10 @@ final class DatabaseWriter implements AutoCloseable {
         } finally {
             runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
         }
+    }
+
+    void setKeyComparisons(KeyComparisons comparisons) {
+        executor.setKeyComparisons(comparisons);
     }
 
     void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount)

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry.State;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.FatalDatabaseException;
@@ -38,6 +39,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private @Nullable DatabaseWriter writer;
     private long exceptionVersion;
     private String deliveryError = "";
+
+    private volatile KeyComparisons keyComparisons = KeyComparisons.NONE;
     private boolean closed;
     private boolean requiresEmptyTables;
     /** Whether the database must stay unchanged until its tables are checked against a schema. */
@@ -100,6 +103,11 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public void setKeyComparisons(KeyComparisons newComparisons) {
+        keyComparisons = newComparisons;
+    }
+
+    @Override
     public void applyDelivery(
             Schema schema,
             Position from,
@@ -119,6 +127,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     // In PostgreSQL, DDL would wait for their table locks.
                     comparisons.forEach(JdbcComparisonSnapshot::close);
                     backend.invalidateFunctions();
+                    current.setKeyComparisons(keyComparisons);
                 }
                 try {
                     current.applyDelivery(schema, to, chunks, expectedRowCount);

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
@@ -53,6 +54,7 @@ final class WorkExecutor {
     /** Valid as long as {@link #boundSchema}. */
     private PlaceholderRows placeholders = PlaceholderRows.NONE;
 
+    private KeyComparisons keyComparisons = KeyComparisons.NONE;
     private long catalogVersion;
     private boolean mayHaveUnconvertedValues;
     private List<String> schemaProblems = List.of();
@@ -78,6 +80,10 @@ final class WorkExecutor {
     @Nullable
     LocalCatalog findCatalog(long version) {
         return boundSchema != null && version == catalogVersion ? boundSchema.getCatalog() : null;
+    }
+
+    void setKeyComparisons(KeyComparisons comparisons) {
+        keyComparisons = comparisons;
     }
 
     /** Makes the next work read the catalog and migrate. */
@@ -145,7 +151,11 @@ final class WorkExecutor {
         LocalState state = storeSchema(previous, work.schema(), removals, sameSchema);
         Result result = null;
         try (KeyMigration keys = new KeyMigration(
-                dialect, work.chunks(), previous.pending(), attempt.strategy() instanceof ApplyStrategy.Isolating)) {
+                dialect,
+                work.chunks(),
+                previous.pending(),
+                attempt.strategy() instanceof ApplyStrategy.Isolating,
+                keyComparisons)) {
             Migration migration =
                     new Migration(dialect, storedSchema == null ? null : previous.schema(), removals, keys);
             Result migrated = runMigration(migration, keys, work, attempt, state, storedSchema);
@@ -247,7 +257,7 @@ final class WorkExecutor {
             Migration migration, PlaceholderUpdates keyUpdates, TransactionWork work, boolean sameSchema)
             throws SQLException {
         if (!sameSchema) {
-            keyUpdates.copyDroppedKeys(work.previous().schema());
+            keyUpdates.copyDroppedKeys(work.previous().schema(), keyComparisons);
         }
         BoundSchema bound = migration.prepareTables();
         if (!sameSchema) {
@@ -288,7 +298,7 @@ final class WorkExecutor {
     private LocalState dropEmptiedTables(LocalState state, Schema delivered) throws SQLException {
         TableRemovals removals =
                 new TableRemovals(dialect, state.schema(), delivered.tables().size(), delivered, true);
-        try (KeyMigration keys = new KeyMigration(dialect, List.of(), state.pending(), true)) {
+        try (KeyMigration keys = new KeyMigration(dialect, List.of(), state.pending(), true, keyComparisons)) {
             new Migration(dialect, state.schema(), removals, keys).prepareTables();
         }
         return storeSchema(state, delivered, removals, true);

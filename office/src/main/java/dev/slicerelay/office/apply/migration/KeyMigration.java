@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.LabelRenames;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -53,6 +54,7 @@ public final class KeyMigration implements AutoCloseable {
     private final Iterable<Message.Chunk> chunks;
     private final PendingChanges pending;
     private final boolean checksRows;
+    private final KeyComparisons comparisons;
 
     /** By index of the table in the new schema. */
     private final TreeMap<Integer, RowMatcher> matchers = new TreeMap<>();
@@ -66,7 +68,13 @@ public final class KeyMigration implements AutoCloseable {
      *
      * @param checksRows whether the attempt checks each row, which it must because the delivery inserts rows that then exist
      */
-    public KeyMigration(Dialect dialect, Iterable<Message.Chunk> chunks, PendingChanges pending, boolean checksRows) {
+    public KeyMigration(
+            Dialect dialect,
+            Iterable<Message.Chunk> chunks,
+            PendingChanges pending,
+            boolean checksRows,
+            KeyComparisons comparisons) {
+        this.comparisons = comparisons;
         this.dialect = dialect;
         this.chunks = chunks;
         this.pending = pending;
@@ -96,8 +104,8 @@ public final class KeyMigration implements AutoCloseable {
         }
         Map<Integer, RowEvidence> evidence = new TreeMap<>();
         for (Map.Entry<Integer, TableMapping> entry : mappings.entrySet()) {
-            RowEvidence columns =
-                    new RowEvidence(entry.getValue(), LabelRenames.listByColumn(stored, schema, diff, entry.getKey()));
+            RowEvidence columns = new RowEvidence(
+                    entry.getValue(), LabelRenames.listByColumn(stored, schema, diff, entry.getKey()), comparisons);
             evidence.put(entry.getKey(), columns);
             matchers.put(entry.getKey(), new RowMatcher(columns));
         }
@@ -242,6 +250,10 @@ public final class KeyMigration implements AutoCloseable {
                 }
             }
         }
+    }
+
+    KeyComparisons getComparisons() {
+        return comparisons;
     }
 
     /** Returns whether the delivery replaces all the rows of a table whose keys this has written. */

@@ -51,6 +51,7 @@ final class KeyReplacement {
     /** The previous keys of the rows that leave under a presumed copy, by the columns of that key and of a unique one. */
     private final Map<List<Integer>, List<byte[]>> leavingRows = new LinkedHashMap<>();
 
+    private boolean isProvenCopy;
     private boolean hasUnprovenKeys;
 
     KeyReplacement(Dialect dialect, TableMapping mapping, RowEvidence evidence, RowMatcher matcher) {
@@ -71,7 +72,9 @@ final class KeyReplacement {
 
     /** Returns the previous definition with the columns that this has added. The caller rolls back after an exception. */
     Table replaceKeys() throws SQLException {
-        boolean isCopy = !matcher.hasRenumberedRows() && (mapping.hasReplacedKey() || matcher.hasCopiedKeys());
+        boolean isCopy = !matcher.hasRenumberedRows()
+                && (mapping.hasReplacedKey() || matcher.hasCopiedKeys() || evidence.isProvenCopy());
+        isProvenCopy = isCopy && evidence.isProvenCopy();
         BoundTable bound = bindTable(previous, mapping.local());
         statements.runWithoutTriggers(name, () -> matcher.scanUnmatchedRows(rows -> assignKeys(bound, rows, isCopy)));
         detachSavedValues();
@@ -89,10 +92,10 @@ final class KeyReplacement {
             if (placeholders.isComplete(received) && matcher.tryAssignKey(row, received, false, false)) {
                 continue;
             }
-            // The office has seen both columns equal, so saved values follow the copy too.
+            // The relay has seen both columns equal, so saved values follow the copy too.
             if (assumed != null
                     && lacksPreviousKey
-                    && evidence.hasKeyValues()
+                    && isProvenCopy
                     && matcher.tryAssignKey(row, assumed, true, false)) {
                 continue;
             }
@@ -165,13 +168,16 @@ final class KeyReplacement {
     /** Keeps the entries under a replaced column from matching the column that has taken its name, or that is only presumed to be its copy. */
     private void detachSavedValues() throws SQLException {
         Map<String, String> savedNames = new HashMap<>();
-        for (Column column : previous.getColumns(previous.keyColumns())) {
-            if (hasUnprovenKeys && mapping.findSuccessor(column).isEmpty()) {
-                savedNames.put(column.name(), column.name() + "~");
+        List<Column> previousKey = previous.getColumns(previous.keyColumns());
+        for (Column column : previousKey) {
+            if (!isProvenCopy && mapping.findSuccessor(column).isEmpty()) {
+                savedNames.put(
+                        column.name(),
+                        hasUnprovenKeys ? column.name() + "~" : TableSetMigration.getSavedName(mapping, column));
             }
         }
         for (ColumnMapping column : mapping.columns()) {
-            if (mapping.isReplacement(column)) {
+            if (mapping.isReplacement(column) && !(isProvenCopy && previousKey.contains(column.previous()))) {
                 Column replaced = requireNonNull(column.previous());
                 savedNames.put(replaced.name(), TableSetMigration.getSavedName(mapping, replaced));
             }

@@ -3,6 +3,8 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -43,10 +45,13 @@ final class LocalReferences {
     }
 
     /** Precedes all changes of columns. */
-    void detachKeys(List<String> removedColumns, boolean replacesKey, TableReloads reloads) throws SQLException {
+    void detachKeys(List<String> removedColumns, boolean replacesKey, TableReloads reloads, KeyComparisons comparisons)
+            throws SQLException {
         if (removedColumns.isEmpty() && !replacesKey) {
             return;
         }
+        Table previous = requireNonNull(mapping.previous());
+        boolean isRenumbered = comparisons.isRenumbered(mapping.table(), previous.getColumns(previous.keyColumns()));
         for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
             List<String> referencedColumns = removedColumns.stream()
                     .filter(column -> local.findIndex(key.parentColumns(), column) >= 0)
@@ -60,7 +65,9 @@ final class LocalReferences {
             Optional<List<String>> movedColumns = reloads.findMovedColumns(key);
             if (movedColumns.isPresent()) {
                 target = movedColumns.get();
-            } else if (!staysUnique(key.parentColumns()) && isCopiedByKey(key, !referencedColumns.isEmpty())) {
+            } else if (!staysUnique(key.parentColumns())
+                    && !(isRenumbered && referencedColumns.isEmpty())
+                    && isCopiedByKey(key, !referencedColumns.isEmpty())) {
                 target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
             } else {
                 referencedColumns.stream()

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
@@ -50,12 +51,14 @@ public final class PlaceholderUpdates {
     }
 
     /** Copies each identity to the key if the migration drops it, and it equals the key in all other rows. Precedes the migration. */
-    public void copyDroppedKeys(Schema stored) throws SQLException {
+    public void copyDroppedKeys(Schema stored, KeyComparisons comparisons) throws SQLException {
         for (Group group : PlaceholderRows.readRows(dialect, stored).listGroups()) {
             SchemaDiff diff = SchemaDiff.between(stored, schema);
             int index = diff.getNextIndex(group.table().getIndex());
             if (index != SchemaDiff.ABSENT
                     && diff.getTable(index).keepsKey()
+                    && !comparisons.isRenumbered(
+                            schema.getTable(index), group.table().getTable().getColumns(group.columns()))
                     && isDroppedCopy(group, schema.getTable(index))) {
                 List<KeyUpdate> updates = new ArrayList<>();
                 group.keysByIdentity().forEach((identity, key) -> updates.add(new KeyUpdate(key, identity)));
@@ -78,7 +81,7 @@ public final class PlaceholderUpdates {
                 "SELECT count(*) FROM " + group.table().getSqlName() + " WHERE (CAST(" + SqlText.quoteName(key.name())
                         + " AS TEXT) = CAST(" + SqlText.quoteName(original.name()) + " AS TEXT)) = ";
         return next.columns().stream().noneMatch(column -> column.id() == original.id())
-                && SchemaMapping.mayBeCopy(key, original)
+                && KeyComparisons.mayBeCopy(key, original)
                 && dialect.getSession().queryLong(countRows + true) > 0
                 && dialect.getSession().queryLong(countRows + false)
                         == group.keysByIdentity().entrySet().stream()

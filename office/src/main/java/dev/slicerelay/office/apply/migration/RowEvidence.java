@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.LabelRenames;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Table;
@@ -35,8 +36,10 @@ final class RowEvidence {
     private final List<Integer> uniqueKeyGroups = new ArrayList<>();
     private final List<Integer> columnGroups = new ArrayList<>();
     private final Map<Integer, LabelRenames> renamesByColumn;
+    private final KeyComparisons comparisons;
 
-    RowEvidence(TableMapping mapping, Map<Integer, LabelRenames> renamesByColumn) {
+    RowEvidence(TableMapping mapping, Map<Integer, LabelRenames> renamesByColumn, KeyComparisons comparisons) {
+        this.comparisons = comparisons;
         this.renamesByColumn = renamesByColumn;
         this.mapping = mapping;
         previous = requireNonNull(mapping.previous());
@@ -73,11 +76,6 @@ final class RowEvidence {
         return !groups.get(PREVIOUS_KEY).isEmpty();
     }
 
-    /** Returns whether the office had received every column of the new key. */
-    boolean hasKeyValues() {
-        return mapping.table().keyColumns().stream().allMatch(this::hasValues);
-    }
-
     /**
      * Returns the column of the previous key of which the key's {@code column} may be a copy: the one whose name it has taken, or
      * else the only one that leaves the key, unless the source still uses that to identify rows.
@@ -99,9 +97,29 @@ final class RowEvidence {
         return wasKeyless() || mapping.table().hasSyntheticKey() || !copies.contains(column)
                 ? Optional.empty()
                 : originals.stream()
-                        .filter(original -> SchemaMapping.mayBeCopy(copy, original)
+                        .filter(original -> KeyComparisons.mayBeCopy(copy, original)
                                 && (replacesKey || original.name().equals(copy.name())))
                         .findFirst();
+    }
+
+    /** Returns whether the relay has found the new key equal to the previous one in every row of the source. */
+    boolean isProvenCopy() {
+        Table table = mapping.table();
+        List<Column> previousKey = previous.getColumns(previous.keyColumns());
+        return !wasKeyless()
+                && previousKey.size() == table.keyColumns().size()
+                && table.keyColumns().stream()
+                        .allMatch(column -> findOriginal(column)
+                                .map(original -> comparisons.isCopy(
+                                        table, original, table.columns().get(column)))
+                                .orElseGet(() -> hasValues(column)
+                                        && previousKey.contains(
+                                                mapping.columns().get(column).previous())));
+    }
+
+    /** Returns whether the relay has found a renumbered row, which the office need not have. */
+    boolean isRenumberedAtRelay() {
+        return comparisons.isRenumbered(mapping.table(), previous.getColumns(previous.keyColumns()));
     }
 
     private boolean isUniqueKey(List<Integer> columns) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * database. A pair needs one of these proofs, and neither of its rows may have the same proof for another partner:
  *
  * <ol>
- *   <li>An equal previous key, or an equal new key that the office had received.
+ *   <li>An equal previous key, or an equal new key that the office had received or that the relay has proven to be a copy.
  *   <li>A candidate from above that was ambiguous, confirmed by a <em>vote</em>: a value that only these two rows have. No vote
  *       may name another partner.
  *   <li>If the previous key is gone, an equal assumed key with a vote, an equal unique key, or equal content with votes from two
@@ -108,7 +108,9 @@ final class RowMatcher implements AutoCloseable {
         addCandidates("s.received_key = t.new_key"
                 + " AND s.received_key IN (SELECT received_key FROM stored GROUP BY 1 HAVING count(*) = 1)");
         acceptPairs("SELECT id, new_key FROM candidate");
-        if (countUnmatchedRows() > 0) {
+        if (evidence.isProvenCopy() && !evidence.keepsPreviousKey()) {
+            acceptPairs("SELECT id, t.new_key FROM stored JOIN target t ON t.new_key = assumed_key");
+        } else if (countUnmatchedRows() > 0) {
             matchByContent();
         }
     }
@@ -174,9 +176,10 @@ final class RowMatcher implements AutoCloseable {
         return session.queryLong("SELECT count(*) FROM stored WHERE new_key ISNULL");
     }
 
-    /** Returns whether a partner, a received key or the values of a row show that the new key is no copy of the assumed one. */
+    /** Returns whether the relay, a partner, a received key or the values of a row show that the new key is no copy of the assumed one. */
     boolean hasRenumberedRows() throws SQLException {
         return hasContraryValues
+                || evidence.isRenumberedAtRelay()
                 || session.hasRows("SELECT 1 FROM stored"
                         + " WHERE coalesce(new_key, iif(has_received_key, received_key, NULL)) <> assumed_key");
     }

@@ -3,12 +3,12 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.SyntheticKey;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
-import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
@@ -224,7 +224,7 @@ public final class SchemaMapping {
             for (Column previousKey : previous.getColumns(previous.keyColumns())) {
                 if (previousKey.name().equals(key.column().name())
                         && !previousKey.equals(key.previous())
-                        && mayBeCopy(key.column(), previousKey)
+                        && KeyComparisons.mayBeCopy(key.column(), previousKey)
                         && key.isCopyOf(dialect, mapping.local(), previousKey)) {
                     mapping.findSuccessor(previousKey).ifPresent(column -> displacedColumns.add(column.column()));
                     previousColumns.values().remove(previousKey);
@@ -242,11 +242,6 @@ public final class SchemaMapping {
                                 : column)
                         .toList(),
                 byName.reloaded());
-    }
-
-    static boolean mayBeCopy(Column copy, Column original) {
-        return copy.kind() == original.kind()
-                && (copy.kind() == ValueKind.INTEGER || copy.sqlType().equals(original.sqlType()));
     }
 
     /** Returns whether two expressions have different values, other than NULL, in a row of {@code table}. */

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
@@ -58,13 +59,13 @@ final class TableMigration {
     }
 
     /** Returns, by column index, the expressions of the initial values that {@link TableChanges} must write. */
-    Map<Integer, String> migrateTable(TableReloads reloads) throws SQLException {
+    Map<Integer, String> migrateTable(TableReloads reloads, KeyComparisons comparisons) throws SQLException {
         boolean replacesKey = mapping.keyChanged()
                 && local.isSameSet(local.getPrimaryKey(), SqlText.getColumnNames(previous, previous.keyColumns()));
         List<String> removedColumns =
                 mapping.listRemovedColumns().stream().map(Column::name).toList();
         LocalReferences references = new LocalReferences(dialect, mapping);
-        references.detachKeys(removedColumns, replacesKey, reloads);
+        references.detachKeys(removedColumns, replacesKey, reloads, comparisons);
         if (replacesKey) {
             statements.dropPrimaryKey(name);
             for (String column : local.getPrimaryKey()) {

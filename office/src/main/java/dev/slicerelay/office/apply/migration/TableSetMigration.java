@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -31,8 +32,10 @@ final class TableSetMigration {
     private final SchemaStatements statements;
     private final SchemaObjects objects;
     private final TableReloads reloads;
+    private final KeyComparisons comparisons;
 
-    TableSetMigration(Dialect dialect, SchemaObjects objects, TableReloads reloads) {
+    TableSetMigration(Dialect dialect, SchemaObjects objects, TableReloads reloads, KeyComparisons comparisons) {
+        this.comparisons = comparisons;
         this.reloads = reloads;
         this.dialect = dialect;
         this.objects = objects;
@@ -139,14 +142,15 @@ final class TableSetMigration {
         return mapping.hasColumnName(removed.name()) ? removed.name() + "~" : removed.name();
     }
 
-    /** Values that were saved under a former key stay restorable after it is dropped, if the key is its copy. */
+    /** Values that were saved under a former key stay restorable after it is dropped, if the relay has proven the key to be its copy. */
     private void moveSavedValuesToKey(TableMapping mapping) throws SQLException {
         if (mapping.reloaded() || mapping.table().keyColumns().size() > 1) {
             return;
         }
         ColumnMapping key = mapping.columns().get(mapping.table().keyColumns().getFirst());
         for (Column removed : mapping.listRemovedColumns()) {
-            if (hasValue(mapping, removed) && key.isCopyOf(dialect, mapping.local(), removed)) {
+            if (comparisons.isCopy(mapping.table(), removed, key.column())
+                    && key.isCopyOf(dialect, mapping.local(), removed)) {
                 new LocalValues(dialect).replaceKeyColumn(mapping.table(), getSavedName(mapping, removed));
             }
         }

@@ -378,6 +378,7 @@ class ColumnMigrationTest extends OfficeTestBase {
         selectSchema("item: old_id integer; id bigint key");
         office.reconcileRows("item|1|1", "item|null|3");
         assertThat(office.queryRows("SELECT id FROM shelves ORDER BY id")).containsExactly("1", "3");
+        office.setKeyComparison(1, 2, true);
         selectSchema("item: id#2 bigint");
 
         office.reconcileRows("item|2");

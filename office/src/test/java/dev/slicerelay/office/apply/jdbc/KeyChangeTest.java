@@ -278,6 +278,7 @@ class KeyChangeTest extends OfficeTestBase {
         migrateItems("id integer; name text; new_id bigint", "2|b|2");
         office.executeSql("DELETE FROM note WHERE item_key = 4");
 
+        office.setKeyComparison(1, 3, true);
         migrateItems(keyName + "#3 bigint; name#2 text", "2|b");
 
         assertShelves(keyName, "1|s1", "2|s2");
@@ -300,6 +301,34 @@ class KeyChangeTest extends OfficeTestBase {
         assertShelves(keyName + ", origin", "1|new|null", "2|new|null", "3|old|s3");
         assertThat(listSavedValues()).hasSize(4).allMatch(entry -> entry.startsWith("\"id~\""));
         assertNewRowIsRetainedByNote("50|d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "new_id"})
+    void savedValuesDoNotFollowAKeyThatNoRelayHasCompared(String keyName) throws SQLException {
+        loadItems("id integer; new_id bigint", "1|1", "2|3", "3|2");
+        office.reconcileRows("item|1|1");
+
+        migrateItems(keyName + "#2 bigint", "1");
+        office.deliverChanges("+item|2");
+
+        assertShelves(keyName, "1|s1", "2|null");
+        assertThat(listSavedValues()).hasSize(2);
+        assertThat(listWarningKinds()).containsExactly(Warning.Kind.LOCAL_VALUES_UNMATCHED);
+    }
+
+    @Test
+    void foreignKeyStaysIfTheRelayHasFoundARenumberedRow() throws SQLException {
+        loadItems("id integer", "1", "2");
+        addNote("id", "integer", "1");
+
+        office.setKeyComparison(1, 2, false);
+        migrateItems("id integer; serial integer key", "1|1", "2|2");
+        office.deliverChanges("+item|50|3");
+        office.executeSql("INSERT INTO note VALUES (50)");
+        office.deliverChanges("-item|3");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|3");
     }
 
     @Test

@@ -32,15 +32,66 @@ class OpenKeyIssuesTest extends OfficeTestBase {
     }
 
     @Test
-    void savedValueDoesNotMoveWhenOnlyAbsentRowsAreRenumbered() throws SQLException {
-        office.reconcileRows("item|1|1");
-        migrateTable("item: id#2 bigint", "item|1");
-        office.deliverChanges("+item|2");
-        List<String> shelves = office.queryRows("SELECT shelf FROM item WHERE id = 2");
+    void childStaysWithARetainedRowThatIsRenumberedUnseen() throws SQLException {
+        // The source has exchanged the keys of the retained row and of a row that the office never had.
+        migrateTable("item: id#3 bigint; new_id#2 bigint", "item|2|3", "item|3|2");
+        office.deliverChanges("+item|1|9");
+        List<String> rows = office.queryRows("SELECT new_id FROM item");
 
         KnownIssue.expectFailure(
-                "A new key that renumbers only rows which an office cannot identify is taken for a copy",
-                () -> assertThat(shelves).isSubsetOf("s3", "null"));
+                "A renumbering that no relay can see is taken for a copy",
+                () -> assertThat(rows).containsExactlyInAnyOrder("1", "2", "3", "9"));
+    }
+
+    @Test
+    void reusedUniqueValueGetsNoLocalValueUnderARenumberedKey() throws SQLException {
+        migrateTable("item: id integer; new_id bigint unique", "item|1|1", "item|2|3", "item|3|2");
+        migrateTable("item: code#3 text; new_id#2 bigint unique", "item|a|1", "item|b|3");
+        office.deliverChanges("+item|unrelated|2");
+        List<String> shelves = office.queryRows("SELECT shelf FROM item WHERE code = 'unrelated'");
+
+        KnownIssue.expectFailure(
+                "A reused unique value inherits local values after a renumbering",
+                () -> assertThat(shelves).containsExactly("null"));
+    }
+
+    @Test
+    void foreignKeyStaysWithAColumnThatEqualsTheNewKeyByCoincidence() throws SQLException {
+        migrateTable("item: id integer; new_id bigint; serial integer key", "item|1|1|1", "item|2|3|2", "item|3|2|3");
+        office.deliverChanges("+item|50|0|4");
+        office.editByHand("INSERT INTO note VALUES (50)");
+        office.deliverChanges("-item|4");
+        List<String> exceptions = office.listExceptions();
+
+        KnownIssue.expectFailure(
+                "A new key can take over local foreign keys",
+                () -> assertThat(exceptions).containsExactly("RETAINED item|4"));
+    }
+
+    @Test
+    void rowWithThePlaceholdersKeyDoesNotReplaceARetainedRow() throws SQLException {
+        migrateTable("item: new_id#2 bigint; number#3 smallint key");
+        office.deliverChanges("+item|9|32767");
+        List<String> parents = office.queryRows("SELECT new_id FROM item JOIN note ON item_id = id");
+
+        KnownIssue.expectFailure(
+                "A row whose key equals a placeholder replaces the retained row",
+                () -> assertThat(parents).containsExactly("1"));
+    }
+
+    @Test
+    void retainedChildWhoseKeyIsAReferenceKeepsItsParent() throws SQLException {
+        String detail = "detail: item_id integer > item.id";
+        office.setSchema(TestSchemas.parseSchema("item: id integer; new_id bigint", detail));
+        office.reconcileRows("item|1|1", "item|2|3", "item|3|2", "detail|2");
+        office.executeSql("CREATE TABLE remark (item_id integer REFERENCES detail)", "INSERT INTO remark VALUES (2)");
+        office.setSchema(TestSchemas.parseSchema("item: id#2 bigint", detail));
+        office.reconcileRows("item|1", "item|2", "item|3");
+        List<String> shelves = office.queryRows("SELECT shelf FROM detail JOIN item ON id = item_id");
+
+        KnownIssue.expectFailure(
+                "A child whose key includes a renumbered reference can get another parent",
+                () -> assertThat(shelves).containsExactly("s2"));
     }
 
     @Test

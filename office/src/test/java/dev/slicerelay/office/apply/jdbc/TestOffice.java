@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -98,6 +99,12 @@ final class TestOffice implements AutoCloseable {
 
     void setSchema(Schema newSchema) {
         schema = newSchema;
+    }
+
+    /** Passes on the relay's comparison of two key columns of the table with id 1. */
+    void setKeyComparison(int previousColumnId, int columnId, boolean isCopy) {
+        database.setKeyComparisons(
+                new KeyComparisons(List.of(new KeyComparisons.Entry(1, previousColumnId, columnId, isCopy))));
     }
 
     void restartOffice() {
