@@ -16,6 +16,7 @@ import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,9 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     // Owned by the publisher's thread.
     private final SessionTable sessions;
     private final RelayTable relayTable;
+
+    /** When each office's exception list was found to be lost. */
+    private final Map<String, Long> lostListNanos = new HashMap<>();
 
     private PollListener pollListener = _ -> {};
 
@@ -167,7 +171,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
             Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "prune-state.sql"));
             SourceClock clock = pollSource(connection, 0).clock();
             sessions.restoreSessions(connection, clock);
-            exceptions.discardLostLists(connection).forEach(operations::requestExceptionList);
+            exceptions.discardLostLists(connection).forEach(id -> lostListNanos.put(id, System.nanoTime()));
             while (!closed) {
                 clock = publishChanges(connection, operations, clock, true);
                 Thread.sleep(MIN_POLL_INTERVAL_MILLIS);
@@ -200,6 +204,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         pollListener.onPoll(connection);
         storePauses(connection);
         exceptions.storeBatch(connection);
+        requestLostLists(operations);
         relayTable.storeRelayIfDue(
                 connection, state, operations.listWarnings(), poll.relayLagMillis(), poll.awaitedHorizon(), running);
         List<SessionTable.Observation> ended = List.copyOf(closedSessions.keySet()).stream()
@@ -216,6 +221,18 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         sessions.updateSessions(connection, open, clock, closedByRelay);
         sessions.storeDueSessions(connection, operations, poll.awaitedHorizon(), clock);
         return clock;
+    }
+
+    /** A request ends the session, and a relay admits no office until it is current with the restored source. */
+    private void requestLostLists(RelayOperations operations) {
+        operations.findConfirmedPosition().ifPresent(confirmed -> {
+            for (String officeId : List.copyOf(lostListNanos.keySet())) {
+                if (confirmed.asOfNanos() - requireNonNull(lostListNanos.get(officeId)) > 0) {
+                    lostListNanos.remove(officeId);
+                    operations.requestExceptionList(officeId);
+                }
+            }
+        });
     }
 
     /** An office whose pause is lost reconnects, and its session then reports the removal again. */
