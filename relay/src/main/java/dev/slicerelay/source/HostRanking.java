@@ -24,16 +24,25 @@ final class HostRanking {
     private static final String CONNECT_TIMEOUT_SECONDS = "3";
 
     private static final String SOCKET_TIMEOUT_SECONDS = "10";
-    private static final Comparator<Host> PREFERENCE = Comparator.comparingLong(Host::acceptedMicros)
-            .thenComparing(Host::isWritable)
-            .reversed();
 
     private final PostgresUrl url;
     private final Properties properties = new Properties();
     private volatile @Nullable List<Host> rankedHosts;
 
-    /** {@code acceptedMicros} is the last known time of the host's {@code accept-history}, or 0. */
-    private record Host(String address, String serverId, boolean isWritable, long acceptedMicros) {}
+    /** The first installation that was seen. A copy that has become another installation is not its successor. */
+    private volatile String installationId = "";
+
+    private final Comparator<Host> preference = Comparator.comparing(
+                    (Host host) -> host.acceptance().installationId().equals(installationId))
+            .thenComparingLong(host -> host.acceptance().micros())
+            .thenComparing(Host::isWritable)
+            .reversed();
+
+    /** {@code acceptance} is the last one that could be read. */
+    private record Host(String address, String serverId, boolean isWritable, Acceptance acceptance) {}
+
+    /** {@code micros} is the time of the last {@code accept-history}, or 0. */
+    private record Acceptance(String installationId, long micros) {}
 
     HostRanking(PostgresUrl url, Properties driverProperties) {
         this.url = url;
@@ -52,7 +61,7 @@ final class HostRanking {
     void requireOnePrimary() {
         List<Host> hosts = getHosts().stream().filter(Host::isWritable).toList();
         if (hosts.size() > 1
-                && PREFERENCE.compare(hosts.get(0), hosts.get(1)) == 0
+                && preference.compare(hosts.get(0), hosts.get(1)) == 0
                 && !hosts.get(0).serverId().equals(hosts.get(1).serverId())) {
             throw new ConfigurationException("both " + hosts.get(0).address() + " and "
                     + hosts.get(1).address() + " are writable; give --source only the server that applications use");
@@ -73,30 +82,39 @@ final class HostRanking {
         List<Host> hosts = rankedHosts;
         if (hosts == null) {
             hosts = url.listHosts().stream()
-                    .map(address -> new Host(address, "", false, 0))
+                    .map(address -> new Host(address, "", false, new Acceptance("", 0)))
                     .toList();
         }
         if (hosts.size() > 1) {
             hosts = hosts.stream()
                     .gather(Gatherers.mapConcurrent(hosts.size(), this::readHost))
-                    .sorted(PREFERENCE)
                     .toList();
+            if (installationId.isEmpty()) {
+                installationId = hosts.stream()
+                        .filter(Host::isWritable)
+                        .map(host -> host.acceptance().installationId())
+                        .findFirst()
+                        .orElse("");
+            }
+            hosts = hosts.stream().sorted(preference).toList();
         }
         rankedHosts = hosts;
         return hosts;
     }
 
     private Host readHost(Host previous) {
-        Host host = new Host(previous.address(), "", false, previous.acceptedMicros());
+        Host host = new Host(previous.address(), "", false, previous.acceptance());
         try (Connection connection =
                 DriverManager.getConnection(url.formatJdbcUrl(List.of(previous.address())), properties)) {
             host = Sql.queryOneRow(
                     connection,
                     Sql.getResource(HostRanking.class, "read-server-identity.sql"),
-                    row -> new Host(
-                            previous.address(), row.getString(1), !row.getBoolean(2), previous.acceptedMicros()));
-            long acceptedMicros = Sql.queryLong(connection, Sql.getResource(HostRanking.class, "read-acceptance.sql"));
-            return new Host(host.address(), host.serverId(), host.isWritable(), acceptedMicros);
+                    row -> new Host(previous.address(), row.getString(1), !row.getBoolean(2), previous.acceptance()));
+            Acceptance acceptance = Sql.queryOneRow(
+                    connection,
+                    Sql.getResource(HostRanking.class, "read-acceptance.sql"),
+                    row -> new Acceptance(row.getString(1), row.getLong(2)));
+            return new Host(host.address(), host.serverId(), host.isWritable(), acceptance);
         } catch (SQLException e) {
             LOG.debug("Host {} of the source is unreachable or has no installation", previous.address(), e);
             return host;

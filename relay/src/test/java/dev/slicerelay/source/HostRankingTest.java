@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.testkit.PostgresServer;
@@ -62,6 +63,22 @@ class HostRankingTest {
             command.requireOnePrimary();
             assertServer(command, standby);
         }
+    }
+
+    @Test
+    void ignoresCopyThatHasBecomeAnotherInstallation() throws SQLException {
+        standby.promote();
+        try (Source copy = openSource(standby, standby)) {
+            PauseStore.replaceScope(copy);
+            new Installer(copy).acceptHistory();
+        }
+        assertServer(source, former);
+
+        former.crash();
+        source.checkServer();
+        former.restart();
+
+        assertServer(source, former);
     }
 
     private static Source openSource(PostgresServer first, PostgresServer second) {
