@@ -164,7 +164,6 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [A new column arrived without the table that it references](bug-new-reference-without-parent.md)
 - [An office never read its token for a new certificate](bug-new-token-file-ignored.md)
 - [Tokens got another branch's slice after a migration of the offices table](bug-office-id-changes-meaning.md)
-- [Side effects of fixes that are still open](bug-open-side-effects.md)
 - [A fix for exposed secrets exposed others](bug-password-in-usage-error.md)
 - [Returning rows got each other's local row numbers](bug-permuted-local-rowid.md)
 - [A column that returned with another type kept its old one](bug-readded-column-type.md)
@@ -258,3 +257,46 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Checks that had been eased, and unexplained failures](restored-checks.md)
 - [Behind a balancer, the dry run reached no office](bug-dry-run-behind-balancer.md)
 - [Relays returned to a former primary that came first in the URL](bug-former-primary-first-in-url.md)
+- [`resume` while capture was blocked permitted a repeated removal](bug-blocked-resume-permits-removal.md)
+- [A repointed composite key of an `office_column` exchanged the offices' rows](bug-composite-office-key-repointed.md)
+- [An office spread or overlooked the damage of its SQLite file](bug-damaged-sqlite-file.md)
+- [A relay with a default role never yielded to DDL](bug-default-role-blocks-ddl.md)
+- [A deferred change of type left rows that differ from the source](bug-deferred-type-differing-rows.md)
+- [`init` accepted a label's former name in an edited predicate](bug-edited-predicate-stale-label.md)
+- [In SQLite, a renamed label of an enum key fired no trigger](bug-enum-key-triggers.md)
+- [A change of type fired the delete trigger of a parked row](bug-eviction-fires-delete-trigger.md)
+- [Reports of parked rows blocked deliveries on a slow uplink](bug-exception-reports-block-deliveries.md)
+- [`explain` and `ledger` missed the parked rows of a renamed table](bug-exceptions-after-rename.md)
+- [Migrations mishandled inheritance children](bug-inheritance-in-migrations.md)
+- [`init` sent a renamed excluded column](bug-init-forgets-excluded-column.md)
+- [An INSTEAD rule dropped a delivered row](bug-instead-rule-drops-row.md)
+- [An invalid view stopped a SQLite office at a change of key](bug-invalid-view-key-change.md)
+- [Local children lost a leaving parent if the new key's type had no placeholder](bug-key-without-placeholder.md)
+- [Large groups of rows stay parked or retained (open)](bug-large-groups-stay-parked.md)
+- [The row count check of `ledger` ignored parked rows](bug-ledger-count-ignores-parked-rows.md)
+- [The `init` of a move refused the output of `rules show`](bug-move-refuses-shown-rules.md)
+- [Many updates of the offices table stopped all deliveries](bug-office-updates-stop-deliveries.md)
+- [A branch that left with a rewrite, swap or reload kept its token for the next one](bug-omitted-office-keeps-token.md)
+- [Issues of changed keys that stay open](bug-open-key-issues.md)
+- [A failover lost the list of parked rows](bug-parked-list-lost-in-failover.md)
+- [`wait` accepted an old list of the same length](bug-parked-list-same-count.md)
+- [A change of type overwrote local references in SQLite](bug-reference-conversion-merges-children.md)
+- [Two kinds of refusal stopped a PostgreSQL office](bug-refusal-stops-office.md)
+- [Relays exited or wrote while a restore was loading the tables](bug-relay-beside-restore.md)
+- [A blocking checkpoint made an office report "the comparison is closed"](bug-released-snapshot-error.md)
+- [Two deliveries emptied a table despite `max_removal_percent`](bug-removal-limit-refused-inserts.md)
+- [A trigger's REPLACE deleted a replicated row](bug-replace-in-trigger.md)
+- [A restore gave a new branch's token the rows of the branch before it](bug-restore-undoes-id-reuse.md)
+- [A migration that changed no office id paused all deliveries](bug-rewrite-pauses-all-offices.md)
+- [An unrelated ON CONFLICT ROLLBACK parked valid rows](bug-rollback-clause-parks-valid-rows.md)
+- [A saved local reference did not follow its parent's type](bug-saved-reference-type.md)
+- [A migration let a second office process take the database's lock](bug-second-office-takes-lock.md)
+- [Effects on the source's other users that remain](bug-source-side-effects.md)
+- [`status` showed a suspended office as disconnected, and a lost token as revoked](bug-status-of-suspended-office.md)
+- [A temporary inheritance child stopped an office's migration](bug-temporary-child-at-office.md)
+- [A migration ended `follow: false`](bug-unfollowed-key-becomes-followed.md)
+- [An unindexed local foreign key stalled removals for minutes](bug-unindexed-local-child.md)
+- [A key that renumbered only unidentified rows was taken for a copy](bug-unproven-key-copy.md)
+- [A trigger's upsert of a local column is discarded (open)](bug-upsert-in-trigger.md)
+- [Three kinds of valid swap stayed parked](bug-valid-swaps-stay-parked.md)
+- [A writable former primary keeps feeding its offices](bug-writable-former-primary.md)
