@@ -182,6 +182,7 @@ class CodecTest {
                 new Message.Chunk(0, Operation.DELETE, null, 0, new byte[0]),
                 new Message.ChunkPrefix(Integer.MAX_VALUE, random.nextInt(Integer.MAX_VALUE), "digest"),
                 new Message.ChunkContinuation(),
+                new Message.ComparedKeys(KeyComparisons.NONE),
                 new Message.Commit(position),
                 new Message.Commit(position, true),
                 new Message.Ack(report),
