@@ -1,12 +1,20 @@
-# A restore gave a new branch's token the rows of the branch before it
+# After a restore, a lost token served another branch
 
-**Found by** a developer (a model), who followed a tester's observation that York stays suspended after a restore has undone Hull's reuse of its id.
+**Found by** an independent tester of failover (a model): a restore lost Lyon and rewound its sequence, Oslo got the id, and Lyon's office received Oslo's customers. A developer (a model)
+found the reverse: a restore gave Hull's id back to York, whose rows Hull's token could then read.
 
-**Cause.** `accept-history` restores the tokens that the source has lost. Hull's came back valid, although its id denoted York again.
+**Cause.** `accept-history` restores the tokens that the source has lost, but the evidence of their rows was only in the source, and was lost too.
 
-**Fix.** If the source has lost the suspension of a reused id, its lost tokens of that id return suspended. `status` then names the office.
+**Fix.** Relays save the hashes of each token's row, and a random id of that row's insertion. If the restored source has the same insertion, the token continues, whatever was updated since.
+If it has another, the values decide. If it has no row, the saved one counts as deleted, so the next insertion is compared with it. Relays do this before they deliver the accepted history.
 
-York's token stays suspended, as the manual says of every suspension. The operator may copy Hull's rows back before `accept-history`, by an `UPDATE` or into a restored
-dump, whose records are discarded. Nothing would then suspend York's token again.
+A first fix suspended the lost tokens of an id whose suspension was lost too. It missed Lyon, and an earlier branch whose token had been revoked.
 
-**Test.** `CredentialRestoreTest.tokenOfNewBranchIsSuspendedIfRestoreReturnsItsIdToTheEarlierBranch`.
+York's own token stays suspended, as the manual says of every suspension. The operator may copy Hull's rows back by an `UPDATE`, and nothing would then suspend it again.
+
+**What remains.** Until `accept-history`, relays honour a lost token. Its office is refused for being ahead of the source, but one with an empty database is served. Suspending the token
+earlier would hide the office from the dry run, which lists its lost rows.
+
+**Cost.** The saved credentials have format 2. Relays read and save the tokens again a second after a change of the offices table.
+
+**Test.** `CredentialSynchronizerTest.lostTokenServesOnlyItsOwnBranch` and the tests after it, and `CredentialRestoreTest.tokenOfNewBranchIsSuspendedIfRestoreReturnsItsIdToTheEarlierBranch`.

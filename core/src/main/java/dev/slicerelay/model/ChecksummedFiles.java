@@ -11,10 +11,16 @@ public final class ChecksummedFiles {
 
     /** Returns the body, and throws {@link MalformedDataException} if the file is damaged or has another version. */
     public static byte[] readFile(Path file, int expectedVersion) throws IOException {
+        return readFile(file, expectedVersion, expectedVersion);
+    }
+
+    public static byte[] readFile(Path file, int minVersion, int maxVersion) throws IOException {
         ByteReader input = new ByteReader(Files.readAllBytes(file));
         long version = input.readVarint();
         byte[] body = input.readBytes();
-        if (version != expectedVersion || input.readSigned() != FileOperations.computeChecksum(body, body.length)) {
+        if (version < minVersion
+                || version > maxVersion
+                || input.readSigned() != FileOperations.computeChecksum(body, body.length)) {
             throw new MalformedDataException("wrong checksum, or unknown format version " + version);
         }
         return body;

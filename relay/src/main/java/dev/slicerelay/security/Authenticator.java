@@ -174,6 +174,10 @@ public final class Authenticator implements AutoCloseable {
                 wakeup.drainPermits();
                 CompletableFuture<Boolean> started = takeRequest();
                 refreshCredentials(connection);
+                // Restoring a lost token can suspend it.
+                if (started != null && synchronizer.writeChanges(connection)) {
+                    refreshCredentials(connection);
+                }
                 if (started != null) {
                     started.complete(true);
                 }

@@ -7,8 +7,19 @@ import org.jspecify.annotations.Nullable;
  * What the source stores about one token.
  *
  * @param uid identifies the token through rotations, in every history of the source
+ * @param officeRow identifies the row that has {@code officeId}, as JSON for restore-tokens.sql; null if the source has not tracked it
  */
-record Credential(String uid, String officeId, long createdMicros, Secret secret, Presence presence) {
+record Credential(
+        String uid,
+        String officeId,
+        long createdMicros,
+        Secret secret,
+        Presence presence,
+        @Nullable String officeRow) {
+    Credential withOfficeRow(@Nullable String row) {
+        return new Credential(uid, officeId, createdMicros, secret, presence, row);
+    }
+
     /**
      * The token's secret and the progress of its rotation.
      *
@@ -78,6 +89,11 @@ record Credential(String uid, String officeId, long createdMicros, Secret secret
     Credential mergeStored(Credential stored) {
         Secret laterSecret = secret.supersedes(stored.secret) ? secret : stored.secret;
         return new Credential(
-                uid, stored.officeId, stored.createdMicros, laterSecret, presence.mergeStored(stored.presence));
+                uid,
+                stored.officeId,
+                stored.createdMicros,
+                laterSecret,
+                presence.mergeStored(stored.presence),
+                stored.officeRow);
     }
 }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** The credentials that a relay knows, in one checksummed file for each installation that it has served. */
 final class CredentialFiles {
     private static final Logger LOG = LoggerFactory.getLogger(CredentialFiles.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private final Path directory;
 
@@ -31,7 +31,7 @@ final class CredentialFiles {
     Optional<Credentials> readCredentials(long installationId) {
         Path file = resolveFile(installationId);
         try {
-            byte[] body = ChecksummedFiles.readFile(file, FORMAT_VERSION);
+            byte[] body = ChecksummedFiles.readFile(file, 1, FORMAT_VERSION);
             return Optional.of(decodeCredentials(installationId, new ByteReader(body)));
         } catch (NoSuchFileException _) {
             return Optional.empty();
@@ -64,6 +64,7 @@ final class CredentialFiles {
             writeOptional(output, revocation.officeId());
         });
         output.writeList(credentials.restoreRequests(), output::writeString);
+        credentials.tokens().values().forEach(token -> writeOptional(output, token.officeRow()));
         return output.toByteArray();
     }
 
@@ -75,11 +76,14 @@ final class CredentialFiles {
                 input.readList(() -> new TlsIdentity(input.readBytes(), input.readBytes())));
         Map<String, Credential> tokens = new LinkedHashMap<>();
         input.readList(() -> readToken(input)).forEach(token -> tokens.put(token.uid(), token));
-        return new Credentials(
-                settings,
-                tokens,
-                Set.copyOf(input.readList(() -> new Credentials.Revocation(input.readString(), readOptional(input)))),
-                Set.copyOf(input.readList(input::readString)));
+        Set<Credentials.Revocation> revocations =
+                Set.copyOf(input.readList(() -> new Credentials.Revocation(input.readString(), readOptional(input))));
+        Set<String> restoreRequests = Set.copyOf(input.readList(input::readString));
+        // Format version 1 ends here.
+        if (input.hasRemaining()) {
+            tokens.replaceAll((_, token) -> token.withOfficeRow(readOptional(input)));
+        }
+        return new Credentials(settings, tokens, revocations, restoreRequests);
     }
 
     private static void writeToken(ByteWriter output, Credential token) {
@@ -116,7 +120,8 @@ final class CredentialFiles {
                         input.readBoolean(),
                         input.readSigned(),
                         input.readBoolean(),
-                        input.readSigned()));
+                        input.readSigned()),
+                null);
     }
 
     private static void writeOptional(ByteWriter output, @Nullable String text) {

@@ -118,7 +118,8 @@ final class CredentialTables {
                         .toArray(),
                 tokens.stream()
                         .mapToLong(token -> token.presence().reinstatementCount())
-                        .toArray());
+                        .toArray(),
+                tokens.stream().map(Credential::officeRow).toArray(String[]::new));
     }
 
     /** Makes {@code identity} the current one and returns its fingerprint. The caller uses {@link #runLocked}. */
@@ -160,7 +161,8 @@ final class CredentialTables {
                         row.getBoolean(11),
                         row.getLong(12),
                         row.getBoolean(13),
-                        row.getLong(14)));
+                        row.getLong(14)),
+                row.getString(15));
     }
 
     /** After a failure the caller closes {@code connection}, which rolls the transaction back. */

@@ -83,6 +83,7 @@ DECLARE
     later slicerelay.horizon;
     -- Whether office_row has the rows after the batch instead of those before it.
     is_loaded boolean;
+    has_changes boolean;
     reuses jsonb;
     reloads jsonb;
     other_insert_xids jsonb;
@@ -102,6 +103,7 @@ BEGIN
     ), version AS MATERIALIZED (
         -- A transaction that deletes all rows begins a reload, which may change some of their values.
         SELECT *, sum(net_count) OVER (PARTITION BY id) AS row_count, min(next_id) OVER (PARTITION BY id) AS new_id,
+            bool_or(insert_count > 0) OVER (PARTITION BY id) AS is_inserted,
             CASE WHEN coalesce(deleted_id_count, 0) < 2 THEN 3 WHEN deleted_id_count < (TABLE office_count) THEN 3 ELSE 2 END AS required_similarity,
             (SELECT r FROM slicerelay.office_row r WHERE r.id = v.id) AS stored_row
         FROM slicerelay.count_office_versions(earlier.snapshot, later.snapshot, int8range(earlier.number, later.number, '[]'), stored.key_form) v
@@ -140,13 +142,14 @@ BEGIN
         HAVING bool_or((stored_row).id IS NOT NULL)
         UNION SELECT id FROM version WHERE is_loaded AND insert_count > 0 AND (stored_row).displaced_hashes IS NOT NULL
     ), saved AS (
-        INSERT INTO slicerelay.office_row AS r (id, hashes, deleted_horizon, omitted_horizon, required_similarity, next_id)
+        INSERT INTO slicerelay.office_row AS r (id, hashes, deleted_horizon, omitted_horizon, required_similarity, next_id, insertion_id)
         SELECT id, hashes, CASE WHEN row_count < 0 THEN later.number END, CASE WHEN row_count > 0 THEN (stored_row).omitted_horizon END,
-            coalesce(CASE WHEN row_count > 0 THEN (stored_row).required_similarity END, required_similarity), CASE WHEN row_count < 0 THEN new_id END
+            coalesce(CASE WHEN row_count > 0 THEN (stored_row).required_similarity END, required_similarity), CASE WHEN row_count < 0 THEN new_id END,
+            CASE WHEN is_inserted THEN gen_random_uuid() ELSE (stored_row).insertion_id END
         FROM outcome WHERE NOT is_loaded OR row_count < 0 AND NOT has_loaded_row
-        ON CONFLICT (id) DO UPDATE SET (hashes, deleted_horizon, omitted_horizon, required_similarity, next_id, displaced_hashes)
+        ON CONFLICT (id) DO UPDATE SET (hashes, deleted_horizon, omitted_horizon, required_similarity, next_id, insertion_id, displaced_hashes)
             = (excluded.hashes, excluded.deleted_horizon, excluded.omitted_horizon, excluded.required_similarity, excluded.next_id,
-                CASE WHEN r.id IN (TABLE moved) THEN r.hashes END)
+                excluded.insertion_id, CASE WHEN r.id IN (TABLE moved) THEN r.hashes END)
     ), reuse AS (
         SELECT id, insert_xid FROM pair
         WHERE slicerelay.compute_similarity(old_hashes, new_hashes, (TABLE old_shared), (TABLE new_shared), stored.default_column_ids) < required_similarity
@@ -164,13 +167,14 @@ BEGIN
     SELECT (SELECT jsonb_agg(jsonb_build_object('id', id, 'horizon', earlier.number, 'insert_xid', insert_xid)) FROM reuse), (
         SELECT jsonb_object_agg(xid::text, similarities) FROM (
             SELECT xid, jsonb_object_agg(id, similarity) AS similarities FROM reinserted, unnest(insert_xids) xid GROUP BY xid) grouped), (
-        SELECT jsonb_object_agg(id, insert_xid ORDER BY insert_xid) FROM version WHERE insert_count > 0 AND id NOT IN (SELECT id FROM reinserted))
-    INTO reuses, reloads, other_insert_xids;
+        SELECT jsonb_object_agg(id, insert_xid ORDER BY insert_xid) FROM version WHERE insert_count > 0 AND id NOT IN (SELECT id FROM reinserted)),
+        EXISTS (TABLE outcome)
+    INTO reuses, reloads, other_insert_xids, has_changes;
     PERFORM slicerelay.suspend_tokens(reuses);
     FOR reload IN SELECT key::xid8 AS xid, value AS similarities FROM jsonb_each(reloads) ORDER BY 1 LOOP
         PERFORM slicerelay.apply_office_reload(reload.xid, reload.similarities, other_insert_xids, earlier.number, later.number);
     END LOOP;
-    UPDATE slicerelay.office_table SET tracked_horizon = later.number;
+    UPDATE slicerelay.office_table SET tracked_horizon = later.number, changed_at = CASE WHEN has_changes THEN clock_timestamp() ELSE changed_at END;
     IF is_loaded THEN
         UPDATE slicerelay.office_row SET displaced_hashes = NULL
         WHERE displaced_hashes IS NOT NULL AND id NOT IN (SELECT value ->> 'id' FROM jsonb_array_elements(reuses));
@@ -178,7 +182,7 @@ BEGIN
     END IF;
 END $$;
 
--- As apply_office_records. The result changes whenever the reuse of an id suspends a token.
+-- As apply_office_records. The result changes whenever the reuse of an id suspends a token, or accept-history restores tokens.
 CREATE OR REPLACE FUNCTION slicerelay.track_office_rows(start_horizon bigint, end_horizon bigint) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM slicerelay.apply_office_records(start_horizon, end_horizon);
@@ -186,6 +190,6 @@ BEGIN
         RETURN '';
     END IF;
     RETURN (
-        SELECT coalesce(sum(uuid_hash_extended(uid, reinstatement_count))::text, '') FROM slicerelay.credential
+        SELECT concat(sum(uuid_hash_extended(uid, reinstatement_count)), (SELECT restore_request FROM slicerelay.security)) FROM slicerelay.credential
         WHERE absent_since = slicerelay.get_reuse_marker());
 END $$;

@@ -12,8 +12,9 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_table (
     tracked_horizon bigint NOT NULL
 );
 -- default_column_ids: the columns in which an INSERT can generate a number, a date or a uuid.
+-- changed_at: when office_row last changed. See read-revision.sql.
 ALTER TABLE slicerelay.office_table ADD COLUMN IF NOT EXISTS key_version text NOT NULL DEFAULT '',
-    ADD COLUMN IF NOT EXISTS default_column_ids text[] NOT NULL DEFAULT '{}';
+    ADD COLUMN IF NOT EXISTS default_column_ids text[] NOT NULL DEFAULT '{}', ADD COLUMN IF NOT EXISTS changed_at timestamptz;
 
 -- The fields of the change records of each leaf of the offices table. column_ids has NULL for a field that is not compared.
 CREATE TABLE IF NOT EXISTS slicerelay.office_layout (
@@ -38,7 +39,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_row (
 -- omitted_horizon: a reload or a swap has left the row out, without a record.
 -- required_similarity: the least result of compute_similarity with which a deleted or omitted row keeps its tokens.
 -- next_id: the id that an UPDATE gave to the row, which counts as its deletion.
-ALTER TABLE slicerelay.office_row ADD COLUMN IF NOT EXISTS omitted_horizon bigint,
+-- insertion_id: identifies the row's insertion in every history of the source. It is NULL for the rows that init found.
+ALTER TABLE slicerelay.office_row ADD COLUMN IF NOT EXISTS omitted_horizon bigint, ADD COLUMN IF NOT EXISTS insertion_id uuid,
     ADD COLUMN IF NOT EXISTS required_similarity integer NOT NULL DEFAULT 3, ADD COLUMN IF NOT EXISTS next_id text;
 ALTER TABLE slicerelay.office_row ENABLE ROW LEVEL SECURITY, ALTER id SET STATISTICS 0, ALTER next_id SET STATISTICS 0,
     ALTER hashes SET STATISTICS 0, ALTER hashes SET STORAGE MAIN,
@@ -220,7 +222,7 @@ BEGIN
 END $$;
 
 -- reuses is NULL, or an array of objects. Each suspends the tokens that the office id had at horizon, or before the commit of
--- insert_xid, however its row changes later.
+-- insert_xid, however its row changes later. Only the snapshot of a restored token precedes transaction 2.
 DROP FUNCTION IF EXISTS slicerelay.suspend_tokens(text, bigint, xid8);
 CREATE OR REPLACE FUNCTION slicerelay.suspend_tokens(reuses jsonb) RETURNS void LANGUAGE plpgsql SET enable_nestloop = off AS $$
 BEGIN
@@ -229,7 +231,7 @@ BEGIN
         FROM jsonb_to_recordset(reuses) AS reuse(id text, horizon bigint, insert_xid xid8)
         WHERE slicerelay.normalize_office_id(office_id, (SELECT key_form FROM slicerelay.office_table)) = reuse.id
             AND NOT slicerelay.is_suspended(office_exists, absent_since)
-            AND (first_horizon <= horizon OR NOT pg_visible_in_snapshot(insert_xid, created_snapshot));
+            AND (first_horizon <= horizon OR NOT pg_visible_in_snapshot(coalesce(insert_xid, '2'), created_snapshot));
     END IF;
 END $$;
 
@@ -263,15 +265,18 @@ BEGIN
     IF office_rows = '{}' THEN
         RETURN;
     END IF;
-    UPDATE slicerelay.office_table SET loaded_horizon = horizon;
     PERFORM slicerelay.suspend_tokens(jsonb_agg(jsonb_build_object('id', id, 'horizon', coalesce(deleted_horizon, omitted_horizon))))
     FROM slicerelay.office_row, slicerelay.office_table
     WHERE coalesce(deleted_horizon, omitted_horizon) IS NOT NULL AND office_rows -> id IS NOT NULL
         AND least(required_similarity, CASE WHEN deleted_horizon IS NULL THEN 2 END) > slicerelay.compute_similarity(hashes, office_rows -> id,
             (SELECT slicerelay.list_shared_values('{}')), (SELECT slicerelay.list_shared_values(office_rows)), default_column_ids);
     PERFORM slicerelay.mark_omitted_offices(ARRAY(SELECT jsonb_object_keys(office_rows)), horizon);
-    DELETE FROM slicerelay.office_row WHERE office_rows -> id IS NOT NULL;
-    INSERT INTO slicerelay.office_row (id, hashes, displaced_hashes) SELECT key, value, displaced_rows -> key FROM jsonb_each(office_rows);
+    INSERT INTO slicerelay.office_row AS r (id, hashes, displaced_hashes, insertion_id)
+    SELECT key, value, displaced_rows -> key, CASE WHEN loaded_horizon <> horizon THEN gen_random_uuid() END
+    FROM jsonb_each(office_rows), slicerelay.office_table
+    ON CONFLICT (id) DO UPDATE SET (hashes, displaced_hashes, insertion_id, deleted_horizon, omitted_horizon, next_id)
+        = (excluded.hashes, excluded.displaced_hashes, excluded.insertion_id, NULL, NULL, NULL);
+    UPDATE slicerelay.office_table SET loaded_horizon = horizon, changed_at = clock_timestamp();
 END $$;
 
 CREATE OR REPLACE FUNCTION slicerelay.record_office_layouts(binding jsonb, horizon bigint) RETURNS void LANGUAGE sql AS $$
@@ -296,9 +301,9 @@ DECLARE
     latest slicerelay.office_table;
 BEGIN
     IF stored IS NULL THEN
+        DELETE FROM slicerelay.office_row USING slicerelay.office_table;
         DELETE FROM slicerelay.office_table;
         DELETE FROM slicerelay.office_layout;
-        DELETE FROM slicerelay.office_row;
         INSERT INTO slicerelay.office_table VALUES (true, (binding ->> 'tableId')::bigint, '', '', '', latest_horizon, latest_horizon)
         RETURNING * INTO stored;
     END IF;

@@ -1,22 +1,31 @@
 -- The horizons that a relay remembers for a missing token are of another history, so it starts at the present one.
--- If the source has lost the reuse of an id, the id has its earlier row again, which the missing tokens were not created for.
+-- Its id may have, or later get, another row than the one that the relay remembers. An absent row therefore counts as deleted, and
+-- the token as older than every insertion.
 WITH token AS (
-    SELECT *, to_timestamp(nullif(absent_micros, 0) / 1e6) AS absent_since,
-        uid::uuid IN (SELECT uid FROM slicerelay.credential) AS is_stored
+    SELECT t.*, lost_row, slicerelay.normalize_office_id(office_id, key_form) AS row_id,
+        r.id IS NULL AND (key_form IS NOT NULL OR lost_row ->> 'insertionId' IS NOT NULL) AS is_absent,
+        r.id IS NOT NULL AND lost_row IS NOT NULL AND r.insertion_id::text IS DISTINCT FROM lost_row ->> 'insertionId'
+            AND slicerelay.compute_similarity(lost_row -> 'hashes', r.hashes, shared, shared, default_column_ids) < 3 AS is_replaced
     FROM unnest(?::text[], ?::text[], ?::bigint[], ?::text[], ?::text[], ?::text[], ?::text[],
-        ?::boolean[], ?::bigint[], ?::bigint[], ?::bigint[])
-    AS token (uid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce,
-        next_secret_hash, office_exists, created_micros, absent_micros, reinstatement_count)
+        ?::boolean[], ?::bigint[], ?::bigint[], ?::bigint[], ?::text[])
+    AS t (uid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce,
+        next_secret_hash, office_exists, created_micros, absent_micros, reinstatement_count, office_row)
+    CROSS JOIN slicerelay.list_shared_values('{}') shared
+    LEFT JOIN LATERAL (SELECT office_row::jsonb) lost(lost_row) ON uid::uuid NOT IN (SELECT uid FROM slicerelay.credential)
+    LEFT JOIN slicerelay.office_table ON true
+    LEFT JOIN slicerelay.office_row r
+        ON r.id = slicerelay.normalize_office_id(office_id, key_form) AND coalesce(deleted_horizon, omitted_horizon) IS NULL
+), deleted_row AS (
+    INSERT INTO slicerelay.office_row (id, hashes, deleted_horizon)
+    SELECT DISTINCT ON (row_id) row_id, lost_row -> 'hashes', -1 FROM token WHERE lost_row IS NOT NULL AND is_absent
+    ON CONFLICT (id) DO UPDATE SET hashes = excluded.hashes
 )
 INSERT INTO slicerelay.credential (uid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce,
-    next_secret_hash, office_exists, created_at, absent_since, reinstatement_count, first_horizon, observed_horizon)
+    next_secret_hash, office_exists, created_at, absent_since, reinstatement_count, first_horizon, observed_horizon, created_snapshot)
 SELECT uid::uuid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce::uuid,
     next_secret_hash, office_exists, to_timestamp(created_micros / 1e6),
-    CASE WHEN NOT is_stored AND office_id IN (
-        SELECT c.office_id FROM token t JOIN slicerelay.credential c ON c.uid = t.uid::uuid
-        WHERE t.absent_since = slicerelay.get_reuse_marker() AND c.absent_since IS NULL
-    ) THEN slicerelay.get_reuse_marker() ELSE absent_since END,
-    reinstatement_count, horizon, horizon
+    CASE WHEN is_replaced THEN slicerelay.get_reuse_marker() ELSE to_timestamp(nullif(absent_micros, 0) / 1e6) END,
+    reinstatement_count, horizon, horizon, CASE WHEN lost_row IS NULL THEN pg_current_snapshot() ELSE '1:1:' END
 FROM slicerelay.find_present_horizon() horizon, token
 ON CONFLICT (uid) DO UPDATE
 SET secret_generation = excluded.secret_generation, secret_hash = excluded.secret_hash, fingerprint = excluded.fingerprint,

@@ -2,29 +2,39 @@ package dev.slicerelay.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.delivery.Grant;
+import dev.slicerelay.model.ChecksummedFiles;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Relays that have seen different changes, and a source that has lost them. Every read is a restart of a relay. */
 class CredentialSynchronizerTest {
-    private static final List<String> TABLES = List.of("credential", "tls_identity", "security", "revocation");
+    private static final List<String> TABLES =
+            List.of("credential", "tls_identity", "security", "revocation", "office_row");
+    private static final String INSERT_LYON = "INSERT INTO branch VALUES (3, 'Lyon')";
 
     private final Database database = PostgresServer.getShared().createDatabase();
 
@@ -149,6 +159,93 @@ class CredentialSynchronizerTest {
         Files.write(file, bytes);
 
         assertThat(runRelay("damaged").bySecretHash()).containsOnlyKeys(hash);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Oslo, tracked", "Oslo, untracked", "Oslo, later", "Lyon, tracked", "Lyon, untracked", "Lyon, later"})
+    void lostTokenServesOnlyItsOwnBranch(String city, String insertion) throws Exception {
+        loseBranch();
+        String insert = INSERT_LYON.replace("Lyon", city) + " ON CONFLICT DO NOTHING";
+        if (!insertion.equals("later")) {
+            database.execute(insert);
+        }
+        if (insertion.equals("tracked")) {
+            commitAndTrack(insert);
+        }
+
+        security.restoreCredentials();
+        runRelay("informed");
+        commitAndTrack(insert);
+
+        assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::suspended).containsExactly(city.equals("Oslo"));
+    }
+
+    @Test
+    void lostTokenServesItsBranchUnderEarlierName() throws Exception {
+        commitAndTrack("ALTER TABLE branch ADD city text;" + INSERT_LYON);
+        createBackup();
+        commitAndTrack("UPDATE branch SET city = 'City ' || id");
+        createToken("1");
+        createToken("3");
+        runRelay("informed");
+        restoreBackup();
+
+        security.restoreCredentials();
+        runRelay("informed");
+
+        assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::suspended).containsExactly(false, false);
+    }
+
+    @Test
+    void lostTokenServesNoOtherBranchBeforeItIsRestored() throws Exception {
+        loseBranch();
+        commitAndTrack(INSERT_LYON.replace("Lyon", "Oslo"));
+        Collection<Credential> known = runRelay("informed").bySecretHash().values();
+
+        KnownIssue.expectFailure(
+                "A lost token is checked only by accept-history",
+                () -> assertThat(known)
+                        .noneMatch(token -> token.presence().toGrant().scope() == Grant.Scope.SLICE));
+    }
+
+    @Test
+    void readsFileOfFormatVersion1() throws Exception {
+        createBackup();
+        database.execute("INSERT INTO branch VALUES (3)");
+        String hash = createToken("3");
+        Credentials known = runRelay("upgraded").credentials();
+        restoreBackup();
+        Path file = directory.resolve(
+                "upgraded", HexFormat.of().toHexDigits(known.settings().installationId()));
+        byte[] body = ChecksummedFiles.readFile(file, 2);
+        // The last byte says that the token has no office row.
+        ChecksummedFiles.writeFile(file, 1, Arrays.copyOf(body, body.length - 1));
+
+        assertThat(runRelay("upgraded").bySecretHash()).containsOnlyKeys(hash);
+    }
+
+    /** The running relay "informed" sees a branch open and get its final name, and the source then loses it with its token. */
+    private void loseBranch() throws SQLException {
+        commitAndTrack("ALTER TABLE branch ADD city text");
+        createBackup();
+        database.execute(INSERT_LYON.replace("Lyon", "Lion"));
+        createToken("3");
+        try (Connection connection = source.getConnection()) {
+            CredentialSynchronizer synchronizer = new CredentialSynchronizer(
+                    new CredentialFiles(FileTrees.createDirectory(directory.resolve("informed"))), connection);
+            commitAndTrack("UPDATE branch SET city = 'Lyon' WHERE id = 3");
+            // The change is published once the table has been idle for a second.
+            database.execute("SELECT pg_sleep(1.1)");
+            synchronizer.readChanges(connection);
+        }
+        commitAndTrack("DELETE FROM branch WHERE id = 3");
+        restoreBackup();
+    }
+
+    private void commitAndTrack(String sql) throws SQLException {
+        database.execute(sql);
+        database.execute("SELECT slicerelay.track_office_rows(0, "
+                + Horizons.appendHorizon(source).horizon() + ")");
     }
 
     /** Returns the relay's view after it has written what it must, which takes one attempt. */

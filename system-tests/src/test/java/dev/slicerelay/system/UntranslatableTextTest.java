@@ -107,7 +107,10 @@ class UntranslatableTextTest {
                 CREATE TABLE branch (id int PRIMARY KEY);
                 CREATE TABLE customer (id int, code char(6) PRIMARY KEY, city char(9), towns char(9)[]);
                 INSERT INTO branch VALUES (1), (2);
-                INSERT INTO customer VALUES (1, 'é', 'Köln', '{Köln}'), (2, 'ééé', 'Bonn', NULL), (3, 'éa', '', NULL)""");
+                INSERT INTO customer VALUES (1, 'é', 'Köln', '{Köln}'), (2, 'ééé', 'Bonn', NULL), (3, 'éa', '', NULL);
+                CREATE TYPE address AS (city char(9));
+                ALTER TABLE customer ADD home address;
+                UPDATE customer SET home = '(Köln)'""");
         cluster.installRules("{offices: branch, rules: [{table: customer, all_offices: true}]}");
         cluster.startRelay();
         List<OfficeProcess> offices = List.of(
