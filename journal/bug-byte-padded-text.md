@@ -9,6 +9,6 @@ comparisons. An array of `char(n)` gets the type `bpchar[]`, which pads nothing.
 
 Rejected: padding at the relay, which changes the result of `LIKE` and the values in SQLite. The type `bpchar` for the column, whose images have no padding.
 
-**Cost.** The upgrade counts as a change of type, so relays copy those tables once. A `char(n)` field of a composite type is not covered.
+**Cost.** The upgrade counts as a change of type, so relays copy those tables once. A composite value arrives as `text`, so its fields are not padded again.
 
 **Test.** `UntranslatableTextTest.paddedNonAsciiTextIsExact`.

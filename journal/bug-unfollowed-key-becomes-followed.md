@@ -8,6 +8,9 @@ or its column was renamed in a table swap. After a column swap, the next `init` 
 **Fix.** The bindings (version 4) keep every key that an entry has covered, and `UnfollowedKeys` extends the entry to their successors for as long as the rules have it. A swap
 that loses one of its columns and adds an unknown one pauses delivery, because nothing shows whether that is a rename.
 
+The first version took any key with a former name for a successor. An independent tester (a model) showed that a new column's key, to which PostgreSQL had given that
+name again, then brought no parents. A name now counts only if the key that had it last has just vanished (`followsNewKeyWithFormerNameOfUnfollowedOne`).
+
 Rejected: refusing such an `init`, which would stop an upgrade or a move of the source with an unchanged file.
 
 **Cost.** The rules file alone does not show these keys, so a new installation follows them. A key on another column is still a new key, and is followed.

@@ -73,12 +73,22 @@ final class UnfollowedKeys {
         return former.childId() == key.childId()
                 && previous.references().stream()
                         .noneMatch(followed -> !followed.declared() && followed.hasSameEnds(key))
-                && (former.name().equals(key.name())
+                && (hasTakenName(former, key)
                         || Stream.of(former.childColumnIds(), listCurrentColumnIds(former))
                                 .filter(formerIds -> formerIds.size()
                                         == former.childColumnIds().size())
                                 .anyMatch(formerIds -> former.parentId() == key.parentId()
                                         && (columnIds.containsAll(formerIds) || formerIds.containsAll(columnIds))));
+    }
+
+    /** Returns whether {@code former} has just vanished, and {@code key} has its name. PostgreSQL reuses a name that has become free. */
+    private boolean hasTakenName(Reference former, Reference key) {
+        return former.name().equals(key.name())
+                && previous.tables().values().stream()
+                        .anyMatch(table -> table.id() == key.childId()
+                                && table.unfollowedKeyNames().contains(key.name()))
+                && identities.getCatalog().getTable(key.childId()).references().stream()
+                        .noneMatch(former::hasSameEnds);
     }
 
     /** A column gets a new id when another takes its name. */

@@ -186,6 +186,16 @@ final class StaleNameTest {
         assertThat(installed.definition().schema().foreignKeys()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {";", "|", "| ALTER TABLE sale DROP CONSTRAINT old_key;"})
+    void followsNewKeyWithFormerNameOfUnfollowedOne(String separator) throws SQLException {
+        runInit(UNFOLLOWED_CARDS);
+        applyMigration(RENAME_KEY + separator
+                + "ALTER TABLE sale ADD gift_id int CONSTRAINT sale_card_id_fkey REFERENCES card");
+
+        assertThat(installed.definition().schema().foreignKeys()).hasSize(1);
+    }
+
     @Test
     void initRefusesToSendRenamedExcludedColumnAfterRestoreOrRenameOfItsTable() throws SQLException {
         runInit(SALES + "tables:\n  sale: {exclude_columns: [cost]}");
