@@ -8,7 +8,8 @@ only then. The limit is enforced at the relay, before that.
 
 **Fix.** The relay has the slice, so it counts those rows and their descendants itself (`OrphanCounter`), and adds them to the deletes. Only a
 `NOT VALID` key can find such rows, so the delivery policy lists the tables that have one. A relay does not know the schema of an office that has just
-connected, so it subtracts the rows that such an office already holds, in whichever table.
+connected, so it subtracts the rows that such an office already holds. It first subtracted them from each table's count, so 200 held notes hid the removal of 100 prices
+(`RemovalCountTest.heldRowsOfAnotherTableHideNoRemovalFromAnOfflineOffice`). It now subtracts them from the sum, and charges the rest to each table with such rows.
 
 Rejected: letting the office roll back and report the count, which needs a change of the protocol and would not protect earlier offices.
 

@@ -11,6 +11,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -233,7 +234,9 @@ final class DeliveryGate {
         SliceView recent = transfer.getLedger().findView(transfer.getTarget().horizon(), transfer.getSlot());
         try (SliceView view = recent == null ? transfer.getLedger().openView(officeId) : recent) {
             long[] orphanCounts = OrphanCounter.countOrphans(view, keys);
-            return table -> Math.max(0, orphanCounts[table] - heldCount);
+            // The report does not say which tables have the held rows, so any table may have the further ones.
+            long newOrphanCount = Arrays.stream(orphanCounts).sum() - heldCount;
+            return table -> Math.clamp(newOrphanCount, 0, orphanCounts[table]);
         }
     }
 

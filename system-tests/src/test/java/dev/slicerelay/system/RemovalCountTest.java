@@ -28,6 +28,30 @@ final class RemovalCountTest {
     }
 
     @Test
+    void heldRowsOfAnotherTableHideNoRemovalFromAnOfflineOffice() {
+        OfficeProcess office = startCluster(50);
+        fixture.commitSql("""
+                CREATE TABLE note (id int PRIMARY KEY, unit_id int);
+                INSERT INTO note SELECT n, 0 FROM generate_series(1, 200) n;
+                ALTER TABLE note ADD FOREIGN KEY (unit_id) REFERENCES unit NOT VALID""");
+        fixture.installRules("""
+                offices: branch
+                rules: [{table: price, office_column: branch_id}, {table: note, all_offices: true}]
+                tables: {price: {max_removal_percent: 50}}""");
+        cluster.waitForOffices(List.of(office));
+        assertThat(office.getDatabase().queryLong("SELECT count(*) FROM _slicerelay_exception"))
+                .isEqualTo(200);
+        office.stop();
+
+        fixture.commitSql("ALTER TABLE price ADD FOREIGN KEY (base_unit_id) REFERENCES unit NOT VALID");
+        cluster.waitForOffices(List.of(cluster.startOffice("2", DatabaseKind.SQLITE)));
+        office.start();
+
+        assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("100 of 100 rows");
+    }
+
+    @Test
     void resumeWhileCaptureIsBlockedDoesNotPermitARepeatedRemoval() {
         fixture.allowWarning("a restore has begun");
         OfficeProcess office = startCluster(50);
