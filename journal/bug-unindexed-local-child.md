@@ -12,6 +12,9 @@ its own. One lookup for a whole batch would have left the database's check. An i
 drop in PostgreSQL, and retries need it too. Costs: the index; a catalog query for each delivery of 16 rows or more; and an office with such
 a key, unindexed, receives a delivery completely before it applies it.
 
+A reviewer (a model) noticed that a permanent index prevents an application's `DROP COLUMN` in SQLite. A SQLite office therefore drops it after
+the delivery or retry pass.
+
 **Limit.** PostgreSQL lets only a table's owner index it, and only between the transactions that write to it. After 2 s the office logs the
 statement in a warning, and delivers without the index.
 

@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Plans indexes for local foreign keys, without which the database scans the child table for each parent row that it removes. */
 final class ChildIndexes {
+    static final String NAME_PREFIX = SqlText.OWN_PREFIX + "child_";
+
     /** Fewer scans cost little more than the index. */
     static final int MIN_SCAN_COUNT = 16;
 
@@ -57,8 +59,7 @@ final class ChildIndexes {
                 }
                 long scanCount = estimateScanCount(table, parent, key);
                 if (scanCount >= MIN_SCAN_COUNT && exceedsRowCount(child, MAX_SCANNED_ROW_COUNT / scanCount)) {
-                    String name = SqlText.OWN_PREFIX + "child_"
-                            + UUID.randomUUID().toString().replace("-", "");
+                    String name = NAME_PREFIX + UUID.randomUUID().toString().replace("-", "");
                     statements.put(
                             List.of(child.name(), key.childColumns()),
                             new LocalIndex(name, key.childColumns(), false, false, false)

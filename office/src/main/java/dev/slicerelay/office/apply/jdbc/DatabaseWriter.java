@@ -21,6 +21,7 @@ import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.strategy.ApplyStrategy;
 import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import dev.slicerelay.office.apply.strategy.StrategySelector;
@@ -65,6 +66,7 @@ final class DatabaseWriter implements AutoCloseable {
     private LocalState local;
     private boolean usable = true;
     private boolean mayBeDamaged;
+    private boolean mayHaveChildIndexes = true;
 
     /** Takes ownership of {@code dialect}, unless it throws. */
     DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift, long minMergedRowCount)
@@ -225,15 +227,54 @@ final class DatabaseWriter implements AutoCloseable {
                 to,
                 true,
                 chunks);
-        indexChildren(work, expectedRowCount);
-        switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
-            case ApplyStrategy.Sql strategy -> runWork(work, strategy);
-            case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
-                if (!tryMerge(work, chunks, expectedRowCount)) {
-                    runWork(work, fallback);
+        try {
+            indexChildren(work, expectedRowCount);
+            switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
+                case ApplyStrategy.Sql strategy -> runWork(work, strategy);
+                case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
+                    if (!tryMerge(work, chunks, expectedRowCount)) {
+                        runWork(work, fallback);
+                    }
                 }
             }
+        } finally {
+            dropChildIndexes();
         }
+    }
+
+    /** In SQLite, an index would prevent an application's DROP COLUMN. It may follow a commit, so it does not throw. */
+    private void dropChildIndexes() {
+        if (!mayHaveChildIndexes || !isUsable() || dialect.getTransactions().hasConcurrentWriters()) {
+            return;
+        }
+        try {
+            runOrInvalidate(() -> {
+                for (String name : dialect.getSession()
+                        .queryList(
+                                "SELECT name FROM sqlite_schema WHERE type = 'index' AND name GLOB ?",
+                                result -> result.getString(1),
+                                ChildIndexes.NAME_PREFIX + "*")) {
+                    dialect.getTransactions().beginTransaction();
+                    commitIndexChange("DROP INDEX IF EXISTS " + SqlText.quoteName(name));
+                }
+            });
+            mayHaveChildIndexes = false;
+        } catch (SQLException e) {
+            LOG.warn("Reopening the office database after a failure to drop an index: {}", dialect.describeError(e));
+        }
+    }
+
+    private void commitIndexChange(String statement) throws SQLException {
+        if (dialect.getTransactions().hasConcurrentWriters()) {
+            // Local writers queue behind the lock request.
+            dialect.getSession().executeSql("SET LOCAL lock_timeout = '2s'");
+        } else {
+            pollExternalWrites();
+        }
+        dialect.getSession().executeSql(statement);
+        dialect.getTransactions().commitTransaction();
+        dialect.getWriteMonitor().recordCommit();
+        executor.invalidateBinding();
     }
 
     /** Commits each of the {@link ChildIndexes} by itself, so that its table lock ends before {@code work} of {@code rowCount} rows. */
@@ -255,17 +296,9 @@ final class DatabaseWriter implements AutoCloseable {
         for (String statement : statements) {
             dialect.getTransactions().beginTransaction();
             try {
-                if (dialect.getTransactions().hasConcurrentWriters()) {
-                    // Local writers queue behind the lock request.
-                    dialect.getSession().executeSql("SET LOCAL lock_timeout = '2s'");
-                } else {
-                    pollExternalWrites();
-                }
-                dialect.getSession().executeSql(statement);
-                dialect.getTransactions().commitTransaction();
-                dialect.getWriteMonitor().recordCommit();
-                executor.invalidateBinding();
-                LOG.info("Indexed a local foreign key: {}", statement);
+                mayHaveChildIndexes = true;
+                commitIndexChange(statement);
+                LOG.debug("Indexed a local foreign key: {}", statement);
             } catch (SQLException e) {
                 LOG.warn("A local foreign key slows removals, and {} failed: {}", statement, dialect.describeError(e));
                 runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
@@ -346,6 +379,7 @@ final class DatabaseWriter implements AutoCloseable {
     boolean retryExceptions() throws SQLException {
         if (storedSchema == null || (local.pending().listTables().isEmpty() && !executor.hasSchemaProblems())) {
             retryPass.endPass();
+            dropChildIndexes();
             return false;
         }
         if (executor.hasSchemaProblems()) {
@@ -356,6 +390,9 @@ final class DatabaseWriter implements AutoCloseable {
         checkStorage();
         indexChildren(work, getExceptionCount(ExceptionEntry.State.RETAINED));
         runWork(work, ApplyStrategy.Isolating.SAVEPOINTS);
+        if (!retryPass.hasMoreSteps()) {
+            dropChildIndexes();
+        }
         return retryPass.hasMoreSteps();
     }
 

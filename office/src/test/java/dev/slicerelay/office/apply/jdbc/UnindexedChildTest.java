@@ -19,6 +19,21 @@ class UnindexedChildTest extends OfficeTestBase {
         office.executeSql(
                 "CREATE TABLE note (item_id integer REFERENCES item ON DELETE CASCADE)",
                 "INSERT INTO note SELECT a.id FROM item a, item b WHERE a.id <= 100");
+        if (engine == Engine.SQLITE) {
+            office.executeSql(
+                    "CREATE TABLE index_at_removal (name text)",
+                    "CREATE TRIGGER record_indexes AFTER DELETE ON item WHEN old.id = 101 BEGIN INSERT INTO index_at_removal"
+                            + " SELECT name FROM sqlite_schema WHERE type = 'index' AND tbl_name = 'note'; END");
+        }
+    }
+
+    @Test
+    void applicationCanDropTheColumnAfterManyRemovals() throws SQLException {
+        deliverRange("-item|", 101, 600);
+
+        office.executeSql("ALTER TABLE note ADD body text", "ALTER TABLE note DROP COLUMN item_id");
+
+        assertThat(office.queryRows("SELECT count(*) FROM note")).containsExactly("60000");
     }
 
     @Test
@@ -74,7 +89,7 @@ class UnindexedChildTest extends OfficeTestBase {
     private List<String> listIndexes() throws SQLException {
         return office.queryRows(
                 engine == Engine.SQLITE
-                        ? "SELECT name FROM sqlite_schema WHERE type = 'index' AND tbl_name = 'note'"
+                        ? "SELECT name FROM index_at_removal"
                         : "SELECT indexname FROM pg_indexes WHERE tablename = 'note'");
     }
 }
