@@ -152,9 +152,6 @@ class CodecTest {
                 "reason",
                 "product(1)",
                 ExceptionEntry.Effect.OUTDATED);
-        ComparisonQuery query = new ComparisonQuery(
-                List.of(new ComparisonQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))),
-                random.nextBoolean());
         return List.of(
                 new Message.Hello(
                         "Zürich 1",
@@ -190,9 +187,15 @@ class CodecTest {
                 new Message.ExceptionPage(true, false, List.of(entry, entry)),
                 new Message.RetryParked(),
                 new Message.NewToken("token"),
-                new Message.ComparisonRequest(generateLong(random), query),
+                new Message.ComparisonRequest(generateLong(random), generateQuery(random)),
                 new Message.ComparisonPage(generateLong(random), generateBytes(random), random.nextBoolean()),
                 new Message.EndComparison(generateLong(random)));
+    }
+
+    private static ComparisonQuery generateQuery(Random random) {
+        return new ComparisonQuery(
+                List.of(new ComparisonQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))),
+                random.nextBoolean());
     }
 
     private static Schema generateSchema(Random random) {
