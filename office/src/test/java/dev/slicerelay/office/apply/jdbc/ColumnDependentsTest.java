@@ -236,6 +236,39 @@ class ColumnDependentsTest extends OfficeTestBase {
     }
 
     @Test
+    void viewThatJoinsWithUsingFollowsARename() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL renames the column");
+        migrateTable("item: id integer; size integer", "item|1|3");
+        createUsingView();
+
+        Throwable error = catchThrowable(() -> migrateTable("item: id integer; width integer", "item|1|3"));
+
+        if (error != null) {
+            assertThat(error).hasMessageContaining("USING clause");
+        }
+        KnownIssue.expectFailure(
+                "A view with USING does not follow its column",
+                () -> assertThat(error).isNull());
+    }
+
+    @Test
+    void viewThatJoinsWithUsingFollowsAReplacedReference() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite refuses the rename");
+        office.setSchema(TestSchemas.parseSchema(
+                "kind: id bigint", "item: id integer; size integer; new_size bigint > kind.id"));
+        office.reconcileRows("kind|3", "item|1|3|3");
+        createUsingView();
+
+        office.setSchema(TestSchemas.parseSchema("kind: id bigint", "item: id integer; size#3 bigint > kind.id"));
+        office.reconcileRows("kind|3", "item|1|3");
+
+        List<String> rows = office.queryRows("SELECT * FROM labeled_item");
+        KnownIssue.expectFailure(
+                "A view with USING does not follow its column",
+                () -> assertThat(rows).containsExactly("1|small"));
+    }
+
+    @Test
     void generatedColumnFollowsAReplacementThatTheOldTypeCannotHold() throws SQLException {
         assumeTrue(engine == Engine.POSTGRES, "no generated column prevents a change of type in SQLite");
         migrateTable("item: id integer; size integer; new_size bigint", "item|1|1|5000000000");
@@ -275,6 +308,13 @@ class ColumnDependentsTest extends OfficeTestBase {
                 .succeedsWithin(Duration.ofMinutes(1))
                 .asString()
                 .contains("another office process");
+    }
+
+    private void createUsingView() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE label (size integer, name text)",
+                "INSERT INTO label VALUES (3, 'small')",
+                "CREATE VIEW labeled_item AS SELECT id, name FROM item JOIN label USING (size)");
     }
 
     private void createFullTextIndex() throws SQLException {

@@ -10,7 +10,10 @@ import dev.slicerelay.testkit.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.sqlite.Collation;
+import org.sqlite.Function;
 
 /** An office neither calls a damaged SQLite file exact, nor spreads its damage. */
 class DamagedFileTest {
@@ -74,6 +79,51 @@ class DamagedFileTest {
                     "An audit can overlook a damaged SQLite index",
                     () -> assertThat(error).isNotNull());
         }
+    }
+
+    /** The application overrides lower and NOCASE. Another version of SQLite has the same effect on round and printf. */
+    @ParameterizedTest
+    @ValueSource(strings = {"(lower(name))", "(folded)", "(name) WHERE lower(name) = name", "(name COLLATE reversed)"})
+    void comparisonAcceptsAnIndexThatTheApplicationComputesDifferently(String indexDefinition) throws SQLException {
+        office.deliverChanges("+item|2|banana", "+item|3|cherry");
+        try (Connection application = DriverManager.getConnection("jdbc:sqlite:" + office.getTarget());
+                Statement statement = application.createStatement()) {
+            Function constantFunction = new Function() {
+                @Override
+                protected void xFunc() throws SQLException {
+                    result("constant");
+                }
+            };
+            Function.create(application, "lower", constantFunction, 1, Function.FLAG_DETERMINISTIC);
+            Collation.create(application, "reversed", new Collation() {
+                @Override
+                protected int xCompare(String first, String second) {
+                    return second.compareTo(first);
+                }
+            });
+            statement.execute("BEGIN IMMEDIATE");
+            statement.execute("ALTER TABLE item ADD folded AS (lower(name))");
+            statement.execute("CREATE INDEX local_index ON item " + indexDefinition);
+            // The driver cannot override a built-in collation.
+            statement.execute("PRAGMA writable_schema = ON");
+            statement.execute("UPDATE sqlite_schema SET sql = replace(sql, 'reversed', 'NOCASE')");
+            statement.execute("COMMIT");
+        }
+        assertThat(office.queryRows("SELECT name FROM sqlite_schema")).contains("local_index");
+        assertThat(office.queryRows("PRAGMA integrity_check")).doesNotContain("ok");
+
+        assertThat(office.computeDifference(List.of("item|1|apple", "item|2|banana", "item|3|cherry")))
+                .isEmpty();
+    }
+
+    @Test
+    void comparisonFailsOnADamagedPageOfAnExpressionIndex() throws Exception {
+        office.executeSql("CREATE INDEX by_length ON item (length(name))");
+        int end = findRootPage("by_length") * pageSize;
+        editFile(file -> Arrays.fill(file.array(), end - pageSize, end, (byte) 0));
+
+        assertThatThrownBy(() -> office.computeDifference(List.of("item|1|apple")))
+                .hasMessageContaining("damaged");
     }
 
     @Test

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local triggers that write to replicated tables during a delivery. */
 class LocalTriggerTest extends OfficeTestBase {
@@ -134,6 +136,23 @@ class LocalTriggerTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT id, latest FROM product ORDER BY id"))
                 .containsExactly("1|1", "2|null");
         assertThat(office.listExceptions()).containsExactly("PARKED price|3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(latest) WHERE latest", "(abs(latest))"})
+    void parksARowWhoseTriggerReplacesAnotherRowThroughAComputedIndex(String indexDefinition) throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.SQLITE, "PostgreSQL has no REPLACE");
+        office.executeSql(
+                "ALTER TABLE product ADD latest", "CREATE UNIQUE INDEX by_latest ON product " + indexDefinition);
+        addTrigger("price", "INSERT", "UPDATE OR REPLACE product SET latest = 1 WHERE id = new.product_id");
+        office.executeSql("UPDATE product SET latest = 1 WHERE id = 1");
+
+        office.deliverChanges("+price|3|2");
+
+        List<String> ids = office.queryRows("SELECT id FROM product ORDER BY id");
+        KnownIssue.expectFailure(
+                "A trigger's REPLACE can delete a replicated row",
+                () -> assertThat(ids).containsExactly("1", "2"));
     }
 
     @Test

@@ -105,7 +105,7 @@ public final class TestSchemas {
             case "numeric", "numeric(20,2)" -> ValueKind.NUMERIC;
             case "decimal" -> ValueKind.AMOUNT;
             case "date" -> ValueKind.DATE;
-            case "time without time zone" -> ValueKind.TIME;
+            case "time without time zone", "time(0) without time zone" -> ValueKind.TIME;
             case "timestamp without time zone" -> ValueKind.TIMESTAMP;
             case "timestamp with time zone" -> ValueKind.TIMESTAMPTZ;
             case "character(3)", "character(5)" -> ValueKind.PADDED_TEXT;
