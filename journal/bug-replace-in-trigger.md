@@ -9,4 +9,7 @@
 **Fix.** If a trigger or the table uses `REPLACE`, temporary triggers list the rows that a write may conflict with, and abort it if one is
 gone afterwards. The delivered row is parked. `recursive_triggers` was rejected, because it changes what the user's triggers do.
 
-**Test.** `LocalTriggerTest.parksARowWhoseTriggerReplacesAnotherRow`.
+A conflict in a partial or expression index stays undetected, because [its guard stopped offices](bug-replace-guard-scans-table.md).
+
+**Test.** `LocalTriggerTest.parksARowWhoseTriggerReplacesAnotherRow`. `parksARowWhoseTriggerReplacesAnotherRowThroughAComputedIndex` is
+expected to fail.

@@ -9,7 +9,8 @@ unique index under which the rounded values collided made it NULL.
 
 **Fix.** `OriginalValues` copies the column before the change. After the delivery's writes it restores each rounded or cleared value of a
 row with an exception, unless the row's delivered version has the converted value. PostgreSQL repeats the migration with a type that holds
-both, and its deferred conversion waits for those rows.
+both, and its deferred conversion waits for those rows. It does so only if that type is the new one without its precision, because any
+other type [changes the results for live rows](bug-retained-row-changes-column-type.md). So the first case stays open in PostgreSQL.
 
 Two options were rejected. Treating a rounded value as one without an equivalent sends every row again, and shows NULL to update triggers.
 Inferring from the other rows that the source used a plain cast is a guess.
@@ -17,5 +18,6 @@ Inferring from the other rows that the source used a plain cast is a guess.
 Keys and both ends of foreign keys are still rounded, because their types must agree. So are values that become `money`, which has no wider
 type that the office can read, or an `interval` of lower precision.
 
-**Test.** `OutdatedValueTest.retainedRowKeepsAValueThatTheNewTypeWouldRound` and the two after it.
-`retainedRowKeepsAReferenceThatTheNewTypeWouldRound` is expected to fail.
+**Test.** `OutdatedValueTest.retainedRowKeepsAValueThatTheNewTypeWouldRound` and `parkedRowOfAnOwnTableIsRoundedOnlyToItsDeliveredValue`,
+whose PostgreSQL cases with another base type are expected to fail, as is `retainedRowKeepsAReferenceThatTheNewTypeWouldRound`.
+`retainedRowKeepsItsValueWhenOthersCollideInALocalIndex` covers the unique index.

@@ -32,6 +32,11 @@ public interface DeferredTypes {
         return false;
     }
 
+    /** Returns whether a column can keep the values of {@code localType} that {@code to} rounds, and still behave as {@code to} in queries. */
+    default boolean canKeepPrecision(String localType, Column to) {
+        return true;
+    }
+
     default boolean needsWiderType(Table table, Column column) {
         return false;
     }

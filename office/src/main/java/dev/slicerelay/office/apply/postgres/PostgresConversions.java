@@ -35,9 +35,22 @@ final class PostgresConversions {
         if (first.startsWith("timestamp")
                 && (second.startsWith("timestamp") || second.equals("date"))
                 && !(first + second).contains("[")) {
-            return (second.equals("date") ? first : second).replaceFirst("\\(\\d\\)", "");
+            // With a time zone, the date of a midnight would depend on the session.
+            return second.equals("date") ? "timestamp without time zone" : removePrecision(second);
+        }
+        if (first.startsWith("time") && removePrecision(first).equals(removePrecision(second))) {
+            return removePrecision(second);
         }
         return isNumber(first) && isNumber(second) ? "numeric" : "text";
+    }
+
+    /** Returns whether the common type is {@code newType} without its precision, so that queries have the same results. */
+    static boolean widensOnlyPrecision(String oldType, String newType) {
+        return selectCommonType(oldType, newType).equals(removePrecision(newType));
+    }
+
+    private static String removePrecision(String type) {
+        return type.replaceFirst("\\([-\\d,]+\\)", "");
     }
 
     private static boolean isNumber(String type) {

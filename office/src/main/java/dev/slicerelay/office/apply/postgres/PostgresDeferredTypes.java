@@ -102,6 +102,11 @@ final class PostgresDeferredTypes implements DeferredTypes {
     }
 
     @Override
+    public boolean canKeepPrecision(String localType, Column to) {
+        return PostgresConversions.widensOnlyPrecision(localType, to.sqlType());
+    }
+
+    @Override
     public boolean needsWiderType(Table table, Column column) {
         return widenedColumns.contains(new TableColumn(table, column));
     }

@@ -150,15 +150,15 @@ final class ForeignKeyActions {
         List<String> conflicts = session.queryList(
                 CONFLICT_CONDITIONS, result -> result.getString(1), key.parent().name());
         for (String event : List.of("INSERT", "UPDATE")) {
+            String otherRows = "SELECT " + columns + " FROM " + parent + " p WHERE "
+                    + (event.equals("UPDATE")
+                            ? "(" + columns + ") IS NOT (" + formatValues(key, "old") + ") AND "
+                            : "");
             createTrigger(
                     "BEFORE " + event + " ON main." + parent,
                     "1",
-                    "DELETE FROM " + candidates + "; INSERT INTO " + candidates + " SELECT " + columns + " FROM "
-                            + parent
-                            + " p WHERE (" + (conflicts.isEmpty() ? "0" : String.join(" OR ", conflicts)) + ")"
-                            + (event.equals("UPDATE")
-                                    ? " AND (" + columns + ") IS NOT (" + formatValues(key, "old") + ")"
-                                    : ""));
+                    "DELETE FROM " + candidates + "; INSERT INTO " + candidates + " " + otherRows
+                            + (conflicts.isEmpty() ? "0" : String.join(" UNION " + otherRows, conflicts)));
             createTrigger(
                     "AFTER " + event + " ON main." + parent,
                     "1",

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
@@ -17,12 +18,21 @@ final class IntegrityCheck {
     private static final Pattern DAMAGE_MESSAGE = Pattern.compile(
             "\\*{3} in database|row \\d+ (missing|values differ) from index|wrong # of entries|row not in PRIMARY KEY order|rowid not at end");
 
+    private static final Pattern PAGE_DAMAGE_MESSAGE = Pattern.compile("\\*{3} in database");
+    private static final String COMPUTED_INDEXES = SqlText.loadResource("sqlite/computed-indexes");
+
     private IntegrityCheck() {}
 
-    /** Throws if the pages of {@code table} or of its indexes are damaged, or if {@code comparesIndexEntries} and an index lacks a row. */
+    /**
+     * Throws if the pages of {@code table} or of its indexes are damaged, or if {@code comparesIndexEntries} and an index lacks a row.
+     * Only pages are checked if an index is computed, because the application's SQLite may compute other entries from the same rows.
+     */
     static void checkTable(
             SqlSession session, TableName table, boolean comparesIndexEntries, BooleanSupplier isCancelled)
             throws SQLException {
+        boolean hasComputedIndex = session.hasRows(COMPUTED_INDEXES, table.name());
+        String pragma = comparesIndexEntries && !hasComputedIndex ? "integrity_check" : "quick_check";
+        Pattern damageMessage = hasComputedIndex ? PAGE_DAMAGE_MESSAGE : DAMAGE_MESSAGE;
         ProgressHandler.setHandler(session.getConnection(), PROGRESS_INSTRUCTION_COUNT, new ProgressHandler() {
             @Override
             protected int progress() {
@@ -30,14 +40,12 @@ final class IntegrityCheck {
             }
         });
         try {
-            session.scanRows(
-                    "PRAGMA main." + (comparesIndexEntries ? "integrity_check(" : "quick_check(") + table.toSql() + ")",
-                    result -> {
-                        if (DAMAGE_MESSAGE.matcher(result.getString(1)).lookingAt()) {
-                            throw new SQLException(
-                                    "the database file is damaged in this table or one of its indexes; run PRAGMA integrity_check");
-                        }
-                    });
+            session.scanRows("PRAGMA main." + pragma + "(" + table.toSql() + ")", result -> {
+                if (damageMessage.matcher(result.getString(1)).lookingAt()) {
+                    throw new SQLException(
+                            "the database file is damaged in this table or one of its indexes; run PRAGMA integrity_check");
+                }
+            });
         } catch (SQLException e) {
             // The check cannot be compiled if an index needs a function or collation of the application.
             if (e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code) {

@@ -147,11 +147,11 @@ final class SqliteTriggerGuard {
 
     /**
      * Aborts a write whose REPLACE has deleted another row, which fires no delete trigger. The rows that it may conflict with are listed
-     * before it, and must still exist afterwards.
+     * before it, and must still exist afterwards. Partial and expression indexes are omitted, because each write would scan the table.
      */
     private void guardReplacements(BoundTable bound) throws SQLException {
         List<String> conflicts = session.queryList(
-                SqlText.loadResource("sqlite/conflict-conditions"),
+                "SELECT condition FROM (" + SqlText.loadResource("sqlite/conflict-conditions") + ") WHERE is_exact",
                 result -> result.getString(1),
                 bound.getLocal().name().name());
         if (conflicts.isEmpty()) {
@@ -166,15 +166,15 @@ final class SqliteTriggerGuard {
         session.executeSql("CREATE TEMP TABLE IF NOT EXISTS " + candidates + " (_slicerelay_row, " + values + ")");
         session.executeSql("DELETE FROM " + candidates);
         for (String event : List.of("INSERT", "UPDATE")) {
+            String otherRows = "SELECT " + row + ", " + SqlText.quoteNames(key) + " FROM main." + bound.getSqlName()
+                    + " WHERE NOT (" + formatEach(key, event.equals("INSERT") ? "# IS new.#" : "# IS old.#", " AND ")
+                    + ") AND ";
             createTrigger(
                     bound,
                     "BEFORE " + event,
                     "1",
-                    "DELETE" + source + "; INSERT INTO " + candidates + " SELECT " + row + ", "
-                            + SqlText.quoteNames(key)
-                            + " FROM main." + bound.getSqlName() + " WHERE (" + String.join(" OR ", conflicts)
-                            + ") AND NOT ("
-                            + formatEach(key, event.equals("INSERT") ? "# IS new.#" : "# IS old.#", " AND ") + ")");
+                    "DELETE" + source + "; INSERT INTO " + candidates + " "
+                            + SqlText.joinEach(conflicts, " UNION ALL ", conflict -> otherRows + conflict));
             createTrigger(
                     bound,
                     "AFTER " + event,
