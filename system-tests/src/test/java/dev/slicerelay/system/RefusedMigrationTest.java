@@ -45,7 +45,8 @@ final class RefusedMigrationTest {
                         "retained product 5",
                         "retained account 4",
                         "retained account 5");
-        assertThat(queryOffices("SELECT amount FROM price")).containsExactly("1", "1");
+        // SQLite keeps the value of a retained row that the cast would round.
+        assertThat(queryOffices("SELECT amount FROM price")).containsExactly("0.75", "1");
         Polling.waitUntil(
                 "status names the table with orphans",
                 ClusterFixture.TIMEOUT,
