@@ -18,6 +18,8 @@ foreign key pending, although it could not keep the old one, so the schema with 
 
 - A foreign key that moves to other columns of its parent is never pending (`Compilation.movesReferenceOf`).
 - An office treats a foreign key that was dropped with the old key's columns as moved, because a later transaction may add it again.
+  An independent reviewer (a model) showed that this rewrote a retained child although the source had not renumbered its column. It now requires that the
+  new key has the old one's name, or that a delivered child has a renumbered key (`DroppedReferenceTest`).
 
 **What stays.** A reference that is part of the child's own key is not mapped, because that would be an update of a key.
 

@@ -275,10 +275,31 @@ public final class KeyMigration implements AutoCloseable {
             List<Integer> childKey = child.getTable().keyColumns();
             if (reference.parentTable() == parentTable
                     && reference.keepsEncoding()
-                    && reference.childColumns().stream().noneMatch(childKey::contains)) {
+                    && reference.childColumns().stream().noneMatch(childKey::contains)
+                    && (!reference.needsEvidence() || deliversNewKey(schema.getSchema(), reference, matcher))) {
                 references.updateReferences(child, reference.childColumns(), matcher::mapKey);
             }
         }
+    }
+
+    /** Returns whether a delivered child has a new key in the columns of {@code reference} that its parent did not have before. */
+    private boolean deliversNewKey(Schema schema, MovedReference reference, RowMatcher matcher) throws SQLException {
+        for (Message.Chunk chunk : chunks) {
+            if (chunk.table() != reference.childTable()
+                    || chunk.operation() == Operation.DELETE
+                    || chunk.rowCount() == 0
+                    || RowStub.findImage(chunk) != null) {
+                continue;
+            }
+            RowBlock block = ChunkCodec.decodeChunk(schema, chunk);
+            for (int index = 0; index < chunk.rowCount(); index++) {
+                if (matcher.isRenumberedKey(
+                        StoredRowScanner.encodeColumns(block.moveTo(index), reference.childColumns()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Visits the deletes of the stored rows that have no successor. They follow the delivery's changes. */

@@ -6,6 +6,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,8 +19,10 @@ import java.util.stream.Stream;
  *
  * @param childColumns in the order of the key
  * @param keepsEncoding whether both ends encode their values alike, before and after the change
+ * @param needsEvidence whether only the delivered rows can show the move, because neither a foreign key nor a name does
  */
-record MovedReference(int childTable, List<Integer> childColumns, int parentTable, boolean keepsEncoding) {
+record MovedReference(
+        int childTable, List<Integer> childColumns, int parentTable, boolean keepsEncoding, boolean needsEvidence) {
     static List<MovedReference> listReferences(Schema stored, Schema schema) {
         SchemaDiff diff = SchemaDiff.between(stored, schema);
         List<MovedReference> references = new ArrayList<>();
@@ -41,7 +44,10 @@ record MovedReference(int childTable, List<Integer> childColumns, int parentTabl
                                     .distinct()
                                     .count()
                             == 1;
-                    references.add(new MovedReference(key.childTable(), columns, key.parentTable(), keepsEncoding));
+                    boolean needsEvidence = !schema.foreignKeys().contains(key)
+                            && !keepsKeyNames(stored, schema, diff, key.parentTable());
+                    references.add(new MovedReference(
+                            key.childTable(), columns, key.parentTable(), keepsEncoding, needsEvidence));
                 }
             }
         }
@@ -69,11 +75,7 @@ record MovedReference(int childTable, List<Integer> childColumns, int parentTabl
                 && previousParent.getColumns(previousParent.keyColumns()).stream()
                         .anyMatch(column -> !columnIds.contains(column.id()));
         // Only their names pair the columns of two composite keys.
-        boolean keepsOrder = columns.size() == 1
-                || parent.keyColumns().stream()
-                        .map(diff.getTable(parentIndex)::getPreviousColumn)
-                        .toList()
-                        .equals(previousParent.keyColumns());
+        boolean keepsOrder = columns.size() == 1 || keepsKeyNames(stored, schema, diff, parentIndex);
         return dropsKey
                         && keepsOrder
                         && !parent.hasSyntheticKey()
@@ -83,6 +85,13 @@ record MovedReference(int childTable, List<Integer> childColumns, int parentTabl
                                         && key.childColumns().containsAll(columns))
                 ? Optional.of(new ForeignKey(previous.name(), childIndex, columns, parentIndex, parent.keyColumns()))
                 : Optional.empty();
+    }
+
+    private static boolean keepsKeyNames(Schema stored, Schema schema, SchemaDiff diff, int tableIndex) {
+        Table table = schema.getTable(tableIndex);
+        Table previous = stored.getTable(diff.getPreviousIndex(tableIndex));
+        return SqlText.getColumnNames(table, table.keyColumns())
+                .equals(SqlText.getColumnNames(previous, previous.keyColumns()));
     }
 
     /** Returns no column unless {@code key} references the parent's key. */

@@ -260,6 +260,10 @@ final class RowMatcher implements AutoCloseable {
         return keys.isEmpty() ? previousKey : keys.getFirst();
     }
 
+    boolean isRenumberedKey(byte[] newKey) throws SQLException {
+        return session.hasRows("SELECT 1 FROM stored WHERE new_key = ? AND previous_key <> new_key", (Object) newKey);
+    }
+
     boolean hasChangedKeys() throws SQLException {
         return session.hasRows("SELECT 1 FROM stored WHERE new_key <> stored_key");
     }

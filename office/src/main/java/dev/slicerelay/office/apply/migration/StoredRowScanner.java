@@ -121,7 +121,7 @@ final class StoredRowScanner {
         return image.finishRow();
     }
 
-    private static byte[] encodeColumns(Row row, List<Integer> columns) {
+    static byte[] encodeColumns(Row row, List<Integer> columns) {
         RowWriter output = new RowWriter(columns.size());
         columns.forEach(column -> output.addValue(row, column));
         return output.finishRow();

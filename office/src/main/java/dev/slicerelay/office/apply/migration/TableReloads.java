@@ -106,7 +106,7 @@ final class TableReloads {
     private void suspendMovedKeys(MovedReference reference) throws SQLException {
         TableMapping child = findMapping(reference.childTable());
         TableMapping parent = findMapping(reference.parentTable());
-        if (child == null || parent == null || !parent.keyChanged()) {
+        if (child == null || parent == null || !parent.keyChanged() || reference.needsEvidence()) {
             return;
         }
         List<String> previousNames = new ArrayList<>();
