@@ -11,6 +11,9 @@ import java.util.List;
  */
 public record ExceptionEntry(
         String table, List<String> key, State state, String reason, String blocker, Effect effect) {
+    /** An office truncates each longer text and key value to this length, and appends an ellipsis. */
+    public static final int MAX_TEXT_LENGTH = 3_000;
+
     /** Why the row differs. */
     public enum State {
         PARKED,
@@ -28,6 +31,11 @@ public record ExceptionEntry(
     /** Names a row as {@link #blocker} does. */
     public static String formatLabel(String table, List<String> key) {
         return table + "(" + String.join(", ", key) + ")";
+    }
+
+    /** Returns whether a reported entry cannot identify {@code key}, which may be a whole or a truncated one. */
+    public static boolean exceedsTextLength(List<String> key) {
+        return key.stream().anyMatch(value -> value.length() > MAX_TEXT_LENGTH);
     }
 
     /** Returns how many more rows than its slice the office holds because of this entry. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ExceptionReporter {
     static final int PAGE_ENTRY_COUNT = 500;
 
-    private static final int MAX_TEXT_LENGTH = 3_000;
+    private static final int MAX_TEXT_LENGTH = ExceptionEntry.MAX_TEXT_LENGTH;
     private static final int MAX_MESSAGE_TEXT_LENGTH = 32 * 1024;
     private static final long MIN_THROTTLE_MILLIS = 1_000;
     private static final long ENTRIES_PER_THROTTLE_MILLI = 20;

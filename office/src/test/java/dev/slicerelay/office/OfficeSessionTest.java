@@ -269,6 +269,19 @@ class OfficeSessionTest {
     }
 
     @Test
+    void announcesChangeOfLargeListWithSameLengthBeforeAck() {
+        database.setExceptions(100_000, "first");
+        reconnectSession();
+        advanceClock(1_000);
+        recorder.sent.clear();
+        database.setExceptions(100_000, "second");
+        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
+        assertThat(recorder.sent)
+                .containsExactly(
+                        new Message.ExceptionPage(true, false, List.of()), new Message.Ack(database.getReport()));
+    }
+
+    @Test
     void retriesExceptionsWhileDisconnected() {
         database.setExceptions(10_000, "refused");
         for (int period = 0; period < 10; period++) {

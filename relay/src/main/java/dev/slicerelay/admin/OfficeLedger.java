@@ -53,6 +53,11 @@ public record OfficeLedger(String office, long horizon, long rowCount, List<Tabl
         RelayCommands commands = new RelayCommands(source, fleet);
         scanExceptions(source, fleet, officeId, commands.listTables(), (entryTable, entry) -> {
             if (entryTable.equals(table)) {
+                if (ExceptionEntry.exceedsTextLength(entry.key())) {
+                    throw new IllegalStateException(
+                            "office " + officeId + " has a parked, held or retained row in table " + table
+                                    + " whose key exceeds " + ExceptionEntry.MAX_TEXT_LENGTH + " characters");
+                }
                 effects.put(entry.key(), entry.effect());
             }
         });

@@ -49,21 +49,23 @@ record RowStatusReader(Source source, Replica.LoadedStore store, String officeId
         return new RowStatus(explanation.inSlice(), explanation.lines(), state, detail);
     }
 
-    /** Adds the office's entries for {@code key} to {@code matches}. Returns false if its list is incomplete. */
+    /** Adds the office's entries for {@code key} to {@code matches}. Returns false if its list cannot rule out another. */
     private boolean collectExceptions(byte[] key, List<ExceptionEntry> matches) throws SQLException {
         Table table = store.ledger().getSchema().getTable(tableIndex);
         List<String> keyValues = PostgresText.formatKey(table, key);
-        return OfficeExceptions.scanRenamedEntries(
-                        source,
-                        officeId,
-                        true,
-                        TableIds.fromSchema(store.ledger().getSchema()),
-                        (tableName, entry) -> {
-                            if (entry.key().equals(keyValues) && tableName.equals(table.getDisplayName())) {
-                                matches.add(entry);
-                            }
-                        })
-                .isEmpty();
+        AtomicBoolean hasTruncatedKey = new AtomicBoolean();
+        Optional<String> failure = OfficeExceptions.scanRenamedEntries(
+                source, officeId, true, TableIds.fromSchema(store.ledger().getSchema()), (tableName, entry) -> {
+                    if (!tableName.equals(table.getDisplayName())) {
+                        return;
+                    }
+                    if (ExceptionEntry.exceedsTextLength(entry.key())) {
+                        hasTruncatedKey.set(true);
+                    } else if (entry.key().equals(keyValues)) {
+                        matches.add(entry);
+                    }
+                });
+        return failure.isEmpty() && !(hasTruncatedKey.get() && ExceptionEntry.exceedsTextLength(keyValues));
     }
 
     private State readLedgerState(FleetStatus fleet, byte[] key, boolean inSlice) throws SQLException {

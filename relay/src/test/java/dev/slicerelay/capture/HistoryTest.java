@@ -316,6 +316,29 @@ class HistoryTest {
         }
     }
 
+    @Test
+    void promotedStandbyLacksHorizonWithoutChanges() throws SQLException {
+        try (PostgresServer former = PostgresServer.start();
+                PostgresServer standby = former.startStandby()) {
+            Database original = createSource(former);
+            String name = TestFeed.getName(original);
+            standby.awaitReplay(former);
+            standby.promote();
+            try (Source formerSource = Source.open(original.jdbcUrl());
+                    Source promoted =
+                            Source.open(standby.getDatabase(name, name).jdbcUrl())) {
+                Position empty = Horizons.appendHorizon(formerSource);
+                Horizons.appendHorizon(promoted);
+
+                History history = Installation.readHistory(promoted);
+                KnownIssue.expectFailure(
+                        "A switchover that loses no change can need `accept-history`",
+                        () -> assertThat(history.containsPosition(empty) || history.supersedesPosition(empty))
+                                .isTrue());
+            }
+        }
+    }
+
     private static void copyWhileStopped(PostgresServer server, Path from, Path to) {
         server.stop();
         FileTrees.deleteTree(to);

@@ -175,6 +175,23 @@ class LedgerReportTest {
         assertLedgerFails("has not reported all");
     }
 
+    @Test
+    void truncatedKeyOfExceptionGivesNoAnswer() {
+        base.allowWarning("[Pp]arked");
+        source.execute("CREATE TABLE page (url text PRIMARY KEY)");
+        OfficeProcess office =
+                fixture.startCluster(DatabaseKind.SQLITE, RULES + "  - {table: page, all_offices: true}\n");
+        office.getDatabase()
+                .execute("CREATE TRIGGER refuse BEFORE INSERT ON page BEGIN SELECT raise(ABORT, 'refused'); END");
+        source.execute("INSERT INTO page VALUES (repeat('x', 3001))");
+        cluster.waitForOffices(List.of(office));
+
+        assertThat(explainRow("page", "x".repeat(3001))).isEqualTo("unknown");
+        assertThat(cluster.runHelperCommand("ledger", "--office", "1", "--table", "page")
+                        .stderr())
+                .contains("exceeds 3000 characters");
+    }
+
     private void parkCustomer(OfficeProcess office) {
         base.allowWarning("[Pp]arked");
         office.getDatabase().execute("CREATE UNIQUE INDEX by_name ON customer (name)");

@@ -95,6 +95,14 @@ class SourceRestoreTest {
 
         administration.execute("DROP DATABASE source WITH (FORCE)");
         administration.execute("ALTER DATABASE backup RENAME TO source");
+        Polling.waitUntil(
+                "the blocked relay has published the office's session",
+                ClusterFixture.TIMEOUT,
+                () -> fixture.readJson("status", "--office", "1")
+                        .at("/offices/0/connected")
+                        .asBoolean());
+        cluster.runCommand("status").requireSuccess();
+        assertThat(office.readLog()).doesNotContain("list of exceptions");
 
         assertOfficeChangesOnlyAfterAcceptance();
     }
