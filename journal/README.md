@@ -300,3 +300,10 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [A trigger's upsert of a local column is discarded (open)](bug-upsert-in-trigger.md)
 - [Three kinds of valid swap stayed parked](bug-valid-swaps-stay-parked.md)
 - [A writable former primary keeps feeding its offices](bug-writable-former-primary.md)
+- [Writes beside a key's swap made a copy count as a renumbering](bug-copy-taken-for-renumbering.md)
+- [`explain` gives no answer while a long list of parked rows keeps changing](bug-explain-beside-changing-list.md)
+- [An index on round() made an intact SQLite file count as damaged](bug-intact-file-reported-damaged.md)
+- [A switchover that lost no change needed `accept-history`](bug-lost-empty-horizon.md)
+- [The guard against REPLACE scanned its table for each written row](bug-replace-guard-scans-table.md)
+- [One retained row changed the results for all live rows](bug-retained-row-changes-column-type.md)
+- [A view with USING does not follow its column](bug-using-view-stops-rename.md)

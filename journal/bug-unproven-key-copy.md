@@ -10,7 +10,7 @@ held, and exchanged two rows that had left it. When those returned, each got the
 | Evidence | Result |
 |---|---|
 | The old column survives | A copy, unless it differs in a row whose old or new value was a key before |
-| The stored rows had both columns, equal in all | A copy, unless the other values of a row have moved to another key |
+| The stored rows had both columns, equal in all | A copy |
 | A stored row has another row's key in the new column, or its other values have moved | Renumbered |
 | None of these, as when one transaction fills a true copy and drops the original | Unknown |
 

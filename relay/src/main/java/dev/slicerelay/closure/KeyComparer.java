@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a table's new key is a copy of its previous one, from the rows under both. Only rows that have both keys prove a
- * copy. A row whose other values have moved to another key disproves it.
+ * copy. Without those, a row whose other values have moved to another key disproves it.
  */
 final class KeyComparer {
     private static final int ROWS_PER_TASK = 1 << 14;
@@ -123,15 +123,16 @@ final class KeyComparer {
         List<Integer> storedKey = findIndexes(previous.table, next.table.getColumns(next.table.keyColumns()));
         Predicate<Row> differs =
                 row -> !Arrays.equals(encodeColumns(row, originalIndexes), encodeColumns(row, storedKey));
-        boolean wasEqual = !storedKey.isEmpty() && !anyMatch(previous, differs);
+        if (!storedKey.isEmpty() && !anyMatch(previous, differs)) {
+            return Optional.of(true);
+        }
         // A stored value that is no key, such as a default, was replaced in the migration.
         boolean wasRenumbered = !storedKey.isEmpty()
-                && !wasEqual
                 && anyMatch(previous, differs.and(row -> findRow(next, encodeColumns(row, storedKey)) != null));
         if (wasRenumbered || hasMovedRow()) {
             return Optional.of(false);
         }
-        return wasEqual ? Optional.of(true) : Optional.empty();
+        return Optional.empty();
     }
 
     /** A row that was inserted during the migration may have two unused values. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.RelayProcess;
@@ -131,6 +132,31 @@ class KeyRenumberingTest {
                 .getFirst();
         assertThat(office.queryRows("SELECT name FROM note JOIN item ON item_id = " + parentColumn))
                 .containsExactly("n3");
+    }
+
+    @Test
+    void writesBesideTheSwapDoNotDisproveACommittedCopy() {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id = 3");
+        deliverSql(formatNewColumn("id"));
+
+        deliverSql(REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
+        deliverSql("UPDATE item SET branch_id = 1");
+
+        assertThat(office.queryRows("SELECT shelf FROM item WHERE id = 3")).containsExactly("n3");
+    }
+
+    @Test
+    void writesBesideTheSwapDisproveACopyOfTheSameTransaction() {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (2)");
+
+        deliverSql(formatNewColumn("id") + REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
+
+        var parentColumns = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')");
+        KnownIssue.expectFailure(
+                "A copied key can be taken for a renumbering",
+                () -> assertThat(parentColumns).containsExactly("id"));
     }
 
     private static String formatNewColumn(String expression) {
