@@ -150,13 +150,15 @@ class KeyRenumberingTest {
     void writesBesideTheSwapDisproveACopyOfTheSameTransaction() {
         Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
         office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (2)");
+        deliverSql("UPDATE item SET name = 'same', price = 0 WHERE id < 4");
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id = 2");
 
         deliverSql(formatNewColumn("id") + REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
 
-        var parentColumns = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')");
+        var parentIds = office.queryRows("SELECT id FROM note JOIN item ON id = item_id");
         KnownIssue.expectFailure(
                 "A copied key can be taken for a renumbering",
-                () -> assertThat(parentColumns).containsExactly("id"));
+                () -> assertThat(parentIds).containsExactly("2"));
     }
 
     private static String formatNewColumn(String expression) {
