@@ -9,3 +9,5 @@
 **Fix.** The removal must be within the limit from both that horizon and the next. The next alone would permit a removal between the command and the end of the block.
 
 **Test.** `RemovalCountTest.resumeWhileCaptureIsBlockedDoesNotPermitARepeatedRemoval`.
+
+**Open.** The office still lost its rows once in CI, and in 2 of 7 repetitions. In those two the resume stored horizon 5, and in the others 6. The cause is unknown. A wrong guess was that the relay reads the next horizon in one batch with later ones: forcing either order left the result random.
