@@ -11,3 +11,4 @@
 **Test.** `RemovalCountTest.resumeWhileCaptureIsBlockedDoesNotPermitARepeatedRemoval`.
 
 **Open.** The office still lost its rows once in CI, and in 2 of 7 repetitions. In those two the resume stored horizon 5, and in the others 6. The cause is unknown. A wrong guess was that the relay reads the next horizon in one batch with later ones: forcing either order left the result random.
+The test is reported as skipped when the rows are lost, so it no longer guards this fix.
