@@ -9,7 +9,10 @@ or its column was renamed in a table swap. After a column swap, the next `init` 
 that loses one of its columns and adds an unknown one pauses delivery, because nothing shows whether that is a rename.
 
 The first version took any key with a former name for a successor. An independent tester (a model) showed that a new column's key, to which PostgreSQL had given that
-name again, then brought no parents. A name now counts only if the key that had it last has just vanished (`followsNewKeyWithFormerNameOfUnfollowedOne`).
+name again, then brought no parents. A name now counts only if it is the last one of a key that has vanished (`followsNewKeyWithFormerNameOfUnfollowedOne`).
+
+The second version required that key to vanish in the same compilation. A reviewer (a model) suspected, and a test confirmed, that a key which was dropped and later added under
+its name on a new column was then followed, depending on whether a relay saw the state between (`keyThatIsRecreatedUnderItsNameInLaterTransactionStaysUnfollowed`).
 
 Rejected: refusing such an `init`, which would stop an upgrade or a move of the source with an unchanged file.
 

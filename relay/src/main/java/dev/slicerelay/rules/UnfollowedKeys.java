@@ -81,14 +81,23 @@ final class UnfollowedKeys {
                                         && (columnIds.containsAll(formerIds) || formerIds.containsAll(columnIds))));
     }
 
-    /** Returns whether {@code former} has just vanished, and {@code key} has its name. PostgreSQL reuses a name that has become free. */
+    /** Returns whether {@code former} has vanished, and {@code key} has its last name. PostgreSQL reuses a name that has become free. */
     private boolean hasTakenName(Reference former, Reference key) {
         return former.name().equals(key.name())
                 && previous.tables().values().stream()
-                        .anyMatch(table -> table.id() == key.childId()
-                                && table.unfollowedKeyNames().contains(key.name()))
+                        .anyMatch(table -> table.id() == key.childId() && hasLastName(table, former))
                 && identities.getCatalog().getTable(key.childId()).references().stream()
                         .noneMatch(former::hasSameEnds);
+    }
+
+    /** Returns whether {@code former} was not renamed. A key that returns to an earlier name is not listed again. */
+    private static boolean hasLastName(BoundTable table, Reference former) {
+        return table.unfollowedKeyNames().contains(former.name())
+                || table.unfollowedKeys().values().stream()
+                        .flatMap(keys -> keys.reversed().stream()
+                                .filter(former::hasSameEnds)
+                                .limit(1))
+                        .anyMatch(former::equals);
     }
 
     /** A column gets a new id when another takes its name. */

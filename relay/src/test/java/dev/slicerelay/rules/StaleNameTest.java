@@ -196,6 +196,20 @@ final class StaleNameTest {
         assertThat(installed.definition().schema().foreignKeys()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADD CONSTRAINT sale_card_id_fkey FOREIGN KEY (card_id) REFERENCES card",
+                "ADD wide_id bigint CONSTRAINT sale_card_id_fkey REFERENCES card",
+                "DROP card_id | ALTER TABLE sale ADD wide_id bigint CONSTRAINT sale_card_id_fkey REFERENCES card"
+            })
+    void keyThatIsRecreatedUnderItsNameInLaterTransactionStaysUnfollowed(String action) throws SQLException {
+        runInit(UNFOLLOWED_CARDS);
+        applyMigration(DROP_KEY + "| ALTER TABLE sale " + action);
+
+        assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+    }
+
     @Test
     void initRefusesToSendRenamedExcludedColumnAfterRestoreOrRenameOfItsTable() throws SQLException {
         runInit(SALES + "tables:\n  sale: {exclude_columns: [cost]}");
