@@ -12,9 +12,14 @@ A first fix suspended the lost tokens of an id whose suspension was lost too. It
 
 York's own token stays suspended, as the manual says of every suspension. The operator may copy Hull's rows back by an `UPDATE`, and nothing would then suspend it again.
 
-**What remains.** Until `accept-history`, relays honour a lost token. Its office is refused for being ahead of the source, but one with an empty database is served. Suspending the token
-earlier would hide the office from the dry run, which lists its lost rows.
+**Before `accept-history`.** That fix left a gap, which a developer (a model) derived from the code: an office with an empty database is not ahead of the source, so its lost
+token was served. Relays now make the same comparison, without writing, at each refresh and before each batch that changes the offices table. A token whose id has no row gets no
+rows, and one whose id has another row is refused as `foreign history`.
 
-**Cost.** The saved credentials have format 2. Relays read and save the tokens again a second after a change of the offices table.
+Rejected: suspending the token that early would empty the office and hide it from the dry run. Refusing every lost token would stop offices whose branch never changed.
 
-**Test.** `CredentialSynchronizerTest.lostTokenServesOnlyItsOwnBranch` and the tests after it, and `CredentialRestoreTest.tokenOfNewBranchIsSuspendedIfRestoreReturnsItsIdToTheEarlierBranch`.
+**Cost.** The saved credentials have format 2. Relays read and save the tokens again a second after a change of the offices table. While the source lacks tokens,
+each batch with such a change waits for a refresh, which is at least 20 ms after the previous one.
+
+**Test.** `CredentialSynchronizerTest.lostTokenServesOnlyItsOwnBranch` and the tests after it, and `CredentialRestoreTest.tokenOfNewBranchIsSuspendedIfRestoreReturnsItsIdToTheEarlierBranch`
+and `lostTokenServesOnlyItsOwnBranchBeforeAcceptance`.

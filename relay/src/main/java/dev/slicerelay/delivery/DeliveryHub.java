@@ -141,7 +141,7 @@ public final class DeliveryHub implements SessionAcceptor {
                 && request.complete(new ComparisonSession(link, hello, runtime.createId()))) {
             return request.join();
         }
-        Map<String, Session> reported = grant.scope() == Grant.Scope.SUSPENDED ? suspendedSessions : sessions;
+        Map<String, Session> reported = grant.ownsOfficeId() ? sessions : suspendedSessions;
         Map<String, Session> registry = grant.isSuperseded() ? supersededSessions : reported;
         Session session = new Session(
                 runtime.nanoClock(),

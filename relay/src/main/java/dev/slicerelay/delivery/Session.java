@@ -214,12 +214,15 @@ final class Session implements Link.Listener {
         Ledger ledger = confirmation.ledger();
         Position position = hello.report().position();
         boolean inHistory = confirmation.history().containsPosition(position) && ledger.matchesPosition(position);
-        if (!inHistory && !confirmation.history().supersedesPosition(position, hello.acceptedMicros())) {
+        boolean isForeign = !inHistory && !confirmation.history().supersedesPosition(position, hello.acceptedMicros());
+        if (isForeign || grant.scope() == Grant.Scope.UNVERIFIED) {
+            String cause = isForeign
+                    ? "the source no longer has horizon " + position.horizon() + ", which this office has applied"
+                    : "the source has lost this token, and its office id may be another office's now";
             admissionPhase = SessionStatus.Phase.FOREIGN_HISTORY;
             rejectOffice(
                     Rejection.Reason.FOREIGN_HISTORY,
-                    "the source no longer has horizon " + position.horizon()
-                            + ", which this office has applied; run `slicerelay accept-history` to bring offices to the source's present state");
+                    cause + "; run `slicerelay accept-history` to bring offices to the source's present state");
             return true;
         }
         OptionalInt slot = inHistory && position.horizon() > ledger.getHead().horizon()

@@ -129,6 +129,7 @@ public final class RelayNode implements AutoCloseable {
                 new CommandHandler(operations),
                 options.dataDirectory().resolve(SPILL_DIRECTORY)));
         replica.setAccessRefresher(server::refreshAccess);
+        replica.setLostTokenCheck(authenticator::isAheadOfSource);
         if (options.http() != null) {
             addResource(
                     ConsoleServer.start(options.http(), source, authenticator, operations, publisher.getStatistics()));

@@ -65,6 +65,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private Consumer<Position> checkpointListener = _ -> {};
     private UnaryOperator<DeliveryPolicy> policyFilter = UnaryOperator.identity();
     private BooleanSupplier accessRefresher = () -> true;
+    private BooleanSupplier lostTokenCheck = () -> false;
     private volatile @Nullable SliceStore sliceStore;
     private volatile @Nullable LoadedStore store;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
@@ -95,6 +96,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Sets the implementation of {@link #refreshAccess}, which returns false if it has failed. */
     public void setAccessRefresher(BooleanSupplier refresher) {
         accessRefresher = refresher;
+    }
+
+    /** Sets the implementation of {@link #hasLostTokens}. */
+    public void setLostTokenCheck(BooleanSupplier check) {
+        lostTokenCheck = check;
     }
 
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE} if none can lead to {@code definition}. */
@@ -244,6 +250,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
         if (!accessRefresher.getAsBoolean()) {
             throw Retries.createConflict("cannot read the tokens that a reused office id has suspended");
         }
+    }
+
+    @Override
+    public boolean hasLostTokens() {
+        return lostTokenCheck.getAsBoolean();
     }
 
     private void publishPolicy() {

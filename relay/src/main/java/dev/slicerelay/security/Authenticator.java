@@ -92,6 +92,11 @@ public final class Authenticator implements AutoCloseable {
         return view.restorePending() && !view.aheadOfSource();
     }
 
+    /** Returns whether this relay has credentials that the source has lost. */
+    public boolean isAheadOfSource() {
+        return synchronizer.getView().aheadOfSource();
+    }
+
     /** Reports the ids in the offices table at {@code position}, by which tokens are suspended. Never blocks. */
     public void observeOffices(Position position, Set<String> officeIds) {
         boolean changed = !officeIds.equals(offices.ids());

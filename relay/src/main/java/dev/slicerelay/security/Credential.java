@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What the source stores about one token.
  *
  * @param uid identifies the token through rotations, in every history of the source
- * @param officeRow identifies the row that has {@code officeId}, as JSON for restore-tokens.sql; null if the source has not tracked it
+ * @param officeRow identifies the row that has {@code officeId}, as JSON for compare-office-row.sql; null if the source has not tracked it
  */
 record Credential(
         String uid,
@@ -18,6 +18,10 @@ record Credential(
         @Nullable String officeRow) {
     Credential withOfficeRow(@Nullable String row) {
         return new Credential(uid, officeId, createdMicros, secret, presence, row);
+    }
+
+    Credential withPresence(Presence newPresence) {
+        return new Credential(uid, officeId, createdMicros, secret, newPresence, officeRow);
     }
 
     /**
@@ -58,6 +62,14 @@ record Credential(
         /** The result of the SQL function get_reuse_marker. */
         private static final long REUSE_MARKER_MICROS = 1_000_000;
 
+        /** Never stored, because the row may still return. */
+        private static final long UNVERIFIED_MARKER_MICROS = -1;
+
+        /** Returns the presence of a lost token whose id has no row, or one that may be another office's. */
+        static Presence createUnverified(boolean officeExists) {
+            return new Presence(0, 0, officeExists, UNVERIFIED_MARKER_MICROS, false, 0);
+        }
+
         /** Returns {@code stored} with the suspension or reinstatement of this version that it lacks, if any. */
         Presence mergeStored(Presence stored) {
             boolean supersedes = reinstatementCount == stored.reinstatementCount
@@ -77,6 +89,9 @@ record Credential(
         Grant toGrant() {
             if (absentSinceMicros == 0) {
                 return new Grant(Grant.Scope.SLICE, firstHorizon);
+            }
+            if (officeExists && absentSinceMicros == UNVERIFIED_MARKER_MICROS) {
+                return new Grant(Grant.Scope.UNVERIFIED, firstHorizon);
             }
             return new Grant(
                     officeExists ? Grant.Scope.SUSPENDED : Grant.Scope.ABSENT,

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,10 +24,17 @@ final class CredentialSynchronizer {
     private boolean saveFailed;
     private volatile View view;
 
+    /** The tokens that the source has lost, and that were valid. The source cannot suspend them, so each refresh checks their rows. */
+    private List<Credential> lostTokens = List.of();
+
+    /** The result of {@link CredentialTables#checkLostTokens} that the view has. */
+    private Map<String, Credential.Presence> unverifiedPresences = Map.of();
+
     /**
      * The credentials that apply to connections.
      *
-     * @param bySecretHash each token under the hash of its secret and, during a rotation, of its next secret
+     * @param bySecretHash each token under the hash of its secret and, during a rotation, of its next secret, with the
+     *     presence that applies now
      * @param aheadOfSource whether the source lacks some of them
      * @param restorePending whether any relay has reported that it is ahead of the source, or a restore is loading the tables
      */
@@ -56,7 +64,8 @@ final class CredentialSynchronizer {
     /** Merges the source's credentials into the view. Returns false if they have not changed since the last call. */
     boolean readChanges(Connection connection) throws SQLException {
         String storedRevision = readRevision(connection);
-        if (storedRevision.equals(revision)) {
+        if (storedRevision.equals(revision)
+                && CredentialTables.checkLostTokens(connection, lostTokens).equals(unverifiedPresences)) {
             return false;
         }
         CredentialTables.runInSnapshot(connection, () -> mergeStored(connection));
@@ -116,8 +125,17 @@ final class CredentialSynchronizer {
                 : files.readCredentials(installationId).orElse(stored);
         Credentials merged = known.mergeStored(stored);
         boolean aheadOfSource = merged.hasAdditionsTo(stored);
+        if (isSourceLoaded) {
+            lostTokens = merged.tokens().values().stream()
+                    .filter(token -> !stored.tokens().containsKey(token.uid())
+                            && token.presence().absentSinceMicros() == 0)
+                    .toList();
+            unverifiedPresences = CredentialTables.checkLostTokens(connection, lostTokens);
+        }
         Map<String, Credential> bySecretHash = new HashMap<>();
-        for (Credential token : merged.tokens().values()) {
+        for (Credential mergedToken : merged.tokens().values()) {
+            Credential token = mergedToken.withPresence(
+                    unverifiedPresences.getOrDefault(mergedToken.uid(), mergedToken.presence()));
             bySecretHash.put(token.secret().hash(), token);
             if (token.secret().nextHash() != null) {
                 bySecretHash.put(token.secret().nextHash(), token);

@@ -9,8 +9,10 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Reads and writes the source's security tables as a whole. */
 final class CredentialTables {
@@ -103,7 +105,7 @@ final class CredentialTables {
         Sql.executeUpdate(connection, getSql("advance-token-ids.sql"));
         Sql.executeUpdate(
                 connection,
-                getSql("restore-tokens.sql"),
+                formatComparison("restore-tokens.sql"),
                 tokens.stream().map(Credential::uid).toArray(String[]::new),
                 tokens.stream().map(Credential::officeId).toArray(String[]::new),
                 secrets.stream().mapToLong(Credential.Secret::generation).toArray(),
@@ -120,6 +122,27 @@ final class CredentialTables {
                         .mapToLong(token -> token.presence().reinstatementCount())
                         .toArray(),
                 tokens.stream().map(Credential::officeRow).toArray(String[]::new));
+    }
+
+    /** Returns by uid the presence that applies to each of {@code lostTokens} whose office id lacks the row that it had. */
+    static Map<String, Credential.Presence> checkLostTokens(Connection connection, List<Credential> lostTokens)
+            throws SQLException {
+        if (lostTokens.isEmpty()) {
+            return Map.of();
+        }
+        return Sql.queryRows(
+                        connection,
+                        formatComparison("check-lost-tokens.sql"),
+                        row -> Map.entry(row.getString(1), Credential.Presence.createUnverified(!row.getBoolean(2))),
+                        lostTokens.stream().map(Credential::uid).toArray(String[]::new),
+                        lostTokens.stream().map(Credential::officeId).toArray(String[]::new),
+                        lostTokens.stream().map(Credential::officeRow).toArray(String[]::new))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    private static String formatComparison(String resourceName) {
+        return String.format(Locale.ROOT, getSql(resourceName), getSql("compare-office-row.sql"));
     }
 
     /** Makes {@code identity} the current one and returns its fingerprint. The caller uses {@link #runLocked}. */

@@ -41,15 +41,13 @@ public final class OfficeAccess {
         CredentialSynchronizer.View view = authenticator.getView();
         return Optional.ofNullable(findCredential(view))
                 .map(credential -> credential.presence().toGrant())
-                .map(grant -> grant.scope() == Grant.Scope.SUSPENDED && hasUnsuspendedToken(view)
-                        ? grant.markSuperseded()
-                        : grant);
+                .map(grant -> !grant.ownsOfficeId() && hasUnsuspendedToken(view) ? grant.markSuperseded() : grant);
     }
 
     private boolean hasUnsuspendedToken(CredentialSynchronizer.View view) {
-        return view.credentials().tokens().values().stream()
+        return view.bySecretHash().values().stream()
                 .anyMatch(other -> other.officeId().equals(token.officeId())
-                        && other.presence().toGrant().scope() != Grant.Scope.SUSPENDED);
+                        && other.presence().toGrant().ownsOfficeId());
     }
 
     /** Returns a token to send to the office, once. Call it again after a confirmation and after any change. */

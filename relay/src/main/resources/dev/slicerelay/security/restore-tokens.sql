@@ -1,20 +1,15 @@
 -- The horizons that a relay remembers for a missing token are of another history, so it starts at the present one.
 -- Its id may have, or later get, another row than the one that the relay remembers. An absent row therefore counts as deleted, and
 -- the token as older than every insertion.
-WITH token AS (
-    SELECT t.*, lost_row, slicerelay.normalize_office_id(office_id, key_form) AS row_id,
-        r.id IS NULL AND (key_form IS NOT NULL OR lost_row ->> 'insertionId' IS NOT NULL) AS is_absent,
-        r.id IS NOT NULL AND lost_row IS NOT NULL AND r.insertion_id::text IS DISTINCT FROM lost_row ->> 'insertionId'
-            AND slicerelay.compute_similarity(lost_row -> 'hashes', r.hashes, shared, shared, default_column_ids) < 3 AS is_replaced
+-- Format argument: compare-office-row.sql.
+WITH shared AS MATERIALIZED (SELECT slicerelay.list_shared_values('{}')), token AS (
+    SELECT t.*, lost_row, row_id, is_absent, is_replaced
     FROM unnest(?::text[], ?::text[], ?::bigint[], ?::text[], ?::text[], ?::text[], ?::text[],
         ?::boolean[], ?::bigint[], ?::bigint[], ?::bigint[], ?::text[])
     AS t (uid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce,
         next_secret_hash, office_exists, created_micros, absent_micros, reinstatement_count, office_row)
-    CROSS JOIN slicerelay.list_shared_values('{}') shared
     LEFT JOIN LATERAL (SELECT office_row::jsonb) lost(lost_row) ON uid::uuid NOT IN (SELECT uid FROM slicerelay.credential)
-    LEFT JOIN slicerelay.office_table ON true
-    LEFT JOIN slicerelay.office_row r
-        ON r.id = slicerelay.normalize_office_id(office_id, key_form) AND coalesce(deleted_horizon, omitted_horizon) IS NULL
+    CROSS JOIN LATERAL (%s) comparison
 ), deleted_row AS (
     INSERT INTO slicerelay.office_row (id, hashes, deleted_horizon)
     SELECT DISTINCT ON (row_id) row_id, lost_row -> 'hashes', -1 FROM token WHERE lost_row IS NOT NULL AND is_absent

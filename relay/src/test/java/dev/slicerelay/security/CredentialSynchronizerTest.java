@@ -12,13 +12,13 @@ import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -202,10 +202,31 @@ class CredentialSynchronizerTest {
         commitAndTrack(INSERT_LYON.replace("Lyon", "Oslo"));
         Collection<Credential> known = runRelay("informed").bySecretHash().values();
 
-        KnownIssue.expectFailure(
-                "A lost token is checked only by accept-history",
-                () -> assertThat(known)
-                        .noneMatch(token -> token.presence().toGrant().scope() == Grant.Scope.SLICE));
+        assertThat(known)
+                .hasSize(1)
+                .noneMatch(token -> token.presence().toGrant().scope() == Grant.Scope.SLICE);
+    }
+
+    @Test
+    void scopeOfLostTokenFollowsItsRowWithoutDelay() throws Exception {
+        loseBranch();
+        List<Grant.Scope> scopes = new ArrayList<>();
+        try (Connection connection = source.getConnection()) {
+            CredentialSynchronizer synchronizer =
+                    new CredentialSynchronizer(new CredentialFiles(directory.resolve("informed")), connection);
+            for (String sql :
+                    List.of(INSERT_LYON, "DELETE FROM branch WHERE id = 3", INSERT_LYON.replace("Lyon", "Oslo"))) {
+                commitAndTrack(sql);
+                synchronizer.readChanges(connection);
+                synchronizer
+                        .getView()
+                        .bySecretHash()
+                        .values()
+                        .forEach(token -> scopes.add(token.presence().toGrant().scope()));
+            }
+        }
+
+        assertThat(scopes).containsExactly(Grant.Scope.SLICE, Grant.Scope.ABSENT, Grant.Scope.UNVERIFIED);
     }
 
     @Test

@@ -13,7 +13,10 @@ import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.RelayProcess;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,6 +202,56 @@ class CredentialRestoreTest {
                 .filteredOn(token -> token.path("office").asText().equals("3"))
                 .map(token -> token.path("suspended").asBoolean())
                 .containsExactly(true, true);
+    }
+
+    @Test
+    void lostTokenServesOnlyItsOwnBranchBeforeAcceptance() throws IOException {
+        source.execute("ALTER TABLE branch ADD city text; INSERT INTO branch VALUES (9, 'Lyon')");
+        RelayProcess relay = cluster.startRelay();
+        OfficeProcess other = cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        other.stop();
+        allowRestoreWarnings();
+        createBackup();
+        OfficeProcess office = cluster.startOffice("9", DatabaseKind.SQLITE);
+        cluster.waitForOffices(List.of(office));
+        office.stop();
+        for (String suffix : List.of("", "-wal", "-shm")) {
+            Files.deleteIfExists(Path.of(office.getDatabase().getTarget() + suffix));
+        }
+        restoreBackup();
+        awaitReportedLoss();
+
+        source.execute("UPDATE customer SET branch_id = 9, name = 'of Lyon' WHERE name = 'Ada'");
+        office.start();
+        Polling.waitUntil(
+                "the first load", TIMEOUT, () -> listCustomerNames(office).contains("of Lyon"));
+        fixture.allowWarningFromNow("the office was removed or added", office, relay);
+        source.execute("""
+                SET session_replication_role = replica; DELETE FROM branch WHERE id = 9; INSERT INTO branch VALUES (9, 'Oslo');
+                UPDATE customer SET name = 'of Oslo' WHERE branch_id = 9""");
+
+        Polling.waitUntil(
+                "the refusal or a delivery",
+                TIMEOUT,
+                () -> office.readLog().contains("the source has lost this token")
+                        || listCustomerNames(office).contains("of Oslo"));
+        assertThat(listCustomerNames(office)).contains("of Lyon").doesNotContain("of Oslo");
+        Polling.waitUntil(
+                "status names the state",
+                TIMEOUT,
+                () -> cluster.runHelperCommand("status").stdout().contains("foreign history"));
+        assertThat(runCommand("accept-history", "--dry-run", "--office", "9")).contains("customer", "changed");
+        runCommand("accept-history");
+        Polling.waitUntil(
+                "the suspension", TIMEOUT, () -> listCustomerNames(office).isEmpty());
+    }
+
+    private static List<String> listCustomerNames(OfficeProcess office) {
+        Database database = office.getDatabase();
+        return database.queryLong("SELECT count(*) FROM sqlite_schema WHERE name = 'customer'") == 0
+                ? List.of()
+                : database.queryRows("SELECT name FROM customer");
     }
 
     /** Returns the office's new token, which the relay has read back from the source. */

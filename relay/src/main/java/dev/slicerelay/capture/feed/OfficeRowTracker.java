@@ -49,7 +49,7 @@ public final class OfficeRowTracker {
                     endHorizon);
         }
         timeoutMillis = MIN_TIMEOUT_MILLIS;
-        if (!suspensions.equals(appliedSuspensions)) {
+        if (!suspensions.equals(appliedSuspensions) || sink.hasLostTokens()) {
             sink.refreshAccess();
             appliedSuspensions = suspensions;
         }
