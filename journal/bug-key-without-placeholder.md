@@ -4,8 +4,10 @@
 
 **Cause.** `KeyPlaceholders` gave every type that travels as text the value `~removed-0`, which most of them refuse. The table was then emptied and reloaded.
 
-**Fix.** Network addresses, `interval` and `jsonb` have placeholders in their own syntax.
+**Fix.** Network addresses, `interval`, `jsonb`, built-in ranges and multiranges, bit strings, `pg_lsn` and `timetz` have placeholders in their own syntax.
+An array of any type gets one NULL element under a negative bound, such as `[-1:-1]={NULL}`, because arrays with different bounds are unequal.
 
-**What stays.** A boolean or enum key whose values are all in use has no value left, and a primary key admits no NULL. Ranges, arrays and extension types have no generator.
+**What stays.** A boolean or enum key whose values are all in use has no value left, and a primary key admits no NULL. An extension type that refuses arbitrary text has no generator, because
+PostgreSQL has no way to ask a type for a value.
 
 **Test.** `KeyChangeTest.parentIsRetainedUnderAKeyTypeWithItsOwnSyntax`.

@@ -98,7 +98,7 @@ final class WorkExecutor {
         if (bound == null
                 || !work.schema().equals(storedSchema)
                 || (!assumesSameCatalog(attempt) && dialect.readCatalogVersion() != catalogVersion)
-                || !placeholders.findReturningRows(work.chunks()).isEmpty()) {
+                || placeholders.isAffectedBy(work.chunks())) {
             return Optional.of(executeWithMigration(work, attempt, storedSchema));
         }
         LocalState previous = work.previous();
@@ -204,7 +204,7 @@ final class WorkExecutor {
         boolean sameSchema = work.schema().equals(storedSchema);
         PlaceholderUpdates keyUpdates =
                 new PlaceholderUpdates(dialect, state.schema(), attempt.strategy() instanceof ApplyStrategy.Isolating);
-        BoundSchema bound = prepareTables(migration, keyUpdates, work, sameSchema);
+        BoundSchema bound = prepareTables(migration, keyUpdates, work, state.pending(), sameSchema);
         ChangeApplier applier = new ChangeApplier(
                 dialect, bound, state.pending(), placeholders, attempt, migration::createPostponedIndexes);
         ChangeWriter writer = applier.getWriter();
@@ -254,7 +254,11 @@ final class WorkExecutor {
 
     /** Runs the steps of a migration that precede its row changes. */
     private BoundSchema prepareTables(
-            Migration migration, PlaceholderUpdates keyUpdates, TransactionWork work, boolean sameSchema)
+            Migration migration,
+            PlaceholderUpdates keyUpdates,
+            TransactionWork work,
+            PendingChanges pending,
+            boolean sameSchema)
             throws SQLException {
         if (!sameSchema) {
             keyUpdates.copyDroppedKeys(work.previous().schema(), keyComparisons);
@@ -263,6 +267,7 @@ final class WorkExecutor {
         if (!sameSchema) {
             dialect.getUserTypes().renameLabels(bound);
         }
+        keyUpdates.moveCollidingRows(work.chunks(), pending);
         keyUpdates.updateReturningRows(work.chunks());
         if (migration.hasChangedCatalog() || keyUpdates.hasChangedCatalog()) {
             catalogVersion = dialect.readCatalogVersion();

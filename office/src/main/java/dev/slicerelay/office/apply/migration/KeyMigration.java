@@ -31,6 +31,7 @@ import dev.slicerelay.protocol.RowStub;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -152,18 +153,19 @@ public final class KeyMigration implements AutoCloseable {
     /** Keeps the identity of each row that had a placeholder already, because its previous key is none. */
     private void movePlaceholders(Table previous, Table table, RowMatcher matcher) throws SQLException {
         PlaceholderTable storage = new PlaceholderTable(dialect);
-        Map<ByteBuffer, List<Integer>> identities = new HashMap<>();
-        storage.removeEntries(previous)
-                .forEach(entry -> identities.put(ByteBuffer.wrap(entry.key()), entry.columnIds()));
+        Map<ByteBuffer, PlaceholderTable.Entry> identities = new HashMap<>();
+        storage.removeEntries(previous).forEach(entry -> identities.put(ByteBuffer.wrap(entry.key()), entry));
         // Another table has other column ids.
         if (identities.isEmpty() || previous.id() != table.id()) {
             return;
         }
         matcher.scanRemovedRows(false, rows -> {
             for (RowMatcher.Assignment row : rows) {
-                List<Integer> columnIds = identities.get(ByteBuffer.wrap(row.previousKey()));
-                if (columnIds != null) {
-                    storage.addEntry(table, new PlaceholderTable.Entry(row.newKey(), columnIds));
+                PlaceholderTable.Entry entry = identities.get(ByteBuffer.wrap(row.previousKey()));
+                boolean keepsKey = Arrays.equals(row.previousKey(), row.newKey());
+                if (entry != null && (keepsKey || !entry.columnIds().isEmpty())) {
+                    int index = keepsKey ? entry.generatedIndex() : matcher.getGeneratedIndex(row.newKey());
+                    storage.addEntry(table, new PlaceholderTable.Entry(row.newKey(), entry.columnIds(), index));
                 }
             }
         });

@@ -7,7 +7,11 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UserType;
 import dev.slicerelay.office.apply.sql.SqlText;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -41,11 +45,15 @@ final class KeyPlaceholders {
 
     /** Returns {@code key} with a new placeholder for each NULL, or for its last column if it has none. */
     byte[] generateKey(byte[] key) {
-        boolean replacesLast = isComplete(key);
+        return generateKey(key, findGeneratedIndex(key));
+    }
+
+    /** Returns {@code key} with a new placeholder at {@code generatedIndex}, and for each NULL. */
+    byte[] generateKey(byte[] key, int generatedIndex) {
         Row row = new RowReader(columns).wrap(key);
         RowWriter output = new RowWriter(columns.size());
         for (int index = 0; index < columns.size(); index++) {
-            if (row.isNull(index) || (replacesLast && index == columns.size() - 1)) {
+            if (row.isNull(index) || index == generatedIndex) {
                 addPlaceholder(columns.get(index), output);
             } else {
                 output.addValue(row, index);
@@ -53,6 +61,15 @@ final class KeyPlaceholders {
         }
         number++;
         return output.finishRow();
+    }
+
+    /** Returns the index of the first value of {@code key} that {@link #generateKey} replaces. */
+    int findGeneratedIndex(byte[] key) {
+        Row row = new RowReader(columns).wrap(key);
+        return IntStream.range(0, columns.size())
+                .filter(row::isNull)
+                .findFirst()
+                .orElse(columns.size() - 1);
     }
 
     private void addPlaceholder(Column column, RowWriter output) {
@@ -91,11 +108,27 @@ final class KeyPlaceholders {
 
     private String formatText(Column column) {
         UserType type = column.userType();
+        if (column.sqlType().endsWith("[]") || (type != null && type.isArray())) {
+            // Arrays with different bounds are unequal, whatever their element type.
+            return "[" + (-1 - number) + ":" + (-1 - number) + "]={NULL}";
+        }
         if (type != null && !type.labels().isEmpty()) {
             return type.getLabelTexts().get((int) (number % type.labels().size()));
         }
         String text = TEXT_PREFIX + number;
-        return switch (column.sqlType()) {
+        return switch (column.sqlType().replaceFirst("\\(\\d+\\)", "")) {
+            case "int4range", "int8range", "numrange", "daterange", "tsrange", "tstzrange" ->
+                formatRange(column.sqlType());
+            case "int4multirange",
+                    "int8multirange",
+                    "nummultirange",
+                    "datemultirange",
+                    "tsmultirange",
+                    "tstzmultirange" -> "{" + formatRange(column.sqlType().replace("multi", "")) + "}";
+            case "bit", "bit varying" -> formatBits(readLength(column, Integer.SIZE));
+            case "pg_lsn" -> "FFFFFFFF/" + formatAddress(4, "%02X", "");
+            case "time with time zone" ->
+                DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.MIDNIGHT.minusSeconds(1 + number)) + "+00";
             case "uuid" -> new UUID(-1, ~number).toString();
             case "inet" -> formatAddress(4, "%d", ".");
             case "cidr" -> formatAddress(4, "%d", ".") + "/32";
@@ -108,6 +141,21 @@ final class KeyPlaceholders {
                         ? text
                         : "~" + Long.toString(number, Character.MAX_RADIX);
         };
+    }
+
+    private String formatRange(String sqlType) {
+        LocalDate date = LocalDate.of(9999, 12, 31).minusDays(number);
+        return switch (sqlType) {
+            case "daterange" -> "[" + date + ",)";
+            case "tsrange" -> "[\"" + date + " 00:00:00\",)";
+            case "tstzrange" -> "[\"" + date + " 00:00:00+00\",)";
+            default -> "[" + (Integer.MAX_VALUE - number) + ",)";
+        };
+    }
+
+    private String formatBits(int length) {
+        return SqlText.joinRange(
+                length, "", index -> BigInteger.valueOf(number).testBit(length - 1 - index) ? "0" : "1");
     }
 
     private String formatAddress(int byteCount, String byteFormat, String delimiter) {

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * saved, and gets a key under which it can be deleted.
  */
 final class KeyReplacement {
-    private static final int MAX_PLACEHOLDER_ATTEMPTS = 1000;
+    static final int MAX_PLACEHOLDER_ATTEMPTS = 1000;
 
     private final Dialect dialect;
     private final SchemaStatements statements;
@@ -159,6 +159,8 @@ final class KeyReplacement {
     private void assignPlaceholder(UnmatchedRow row) throws SQLException {
         for (int attempt = 0; attempt < MAX_PLACEHOLDER_ATTEMPTS; attempt++) {
             if (matcher.tryAssignKey(row, placeholders.generateKey(row.keys().receivedKey()), false, true)) {
+                matcher.setGeneratedIndex(
+                        row, placeholders.findGeneratedIndex(row.keys().receivedKey()));
                 return;
             }
         }

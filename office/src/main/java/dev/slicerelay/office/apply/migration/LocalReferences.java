@@ -10,6 +10,7 @@ import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.LocalValues;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -47,10 +48,16 @@ final class LocalReferences {
     /** Precedes all changes of columns. */
     void detachKeys(List<String> removedColumns, boolean replacesKey, TableReloads reloads, KeyComparisons comparisons)
             throws SQLException {
+        Table previous = requireNonNull(mapping.previous());
+        for (Column column : previous.columns()) {
+            if (mapping.findSuccessor(column).map(mapping::isReplacement).orElse(true)
+                    && comparisons.isRenumbered(mapping.table(), List.of(column))) {
+                detachSavedReferences(column);
+            }
+        }
         if (removedColumns.isEmpty() && !replacesKey) {
             return;
         }
-        Table previous = requireNonNull(mapping.previous());
         boolean isRenumbered = comparisons.isRenumbered(mapping.table(), previous.getColumns(previous.keyColumns()));
         for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
             List<String> referencedColumns = removedColumns.stream()
@@ -143,7 +150,39 @@ final class LocalReferences {
         return IntStream.range(0, key.size())
                         .allMatch(index ->
                                 hasKind(columns.get(index), key.get(index).column()))
-                && !dialect.getSession().hasRows(conflicts);
+                && !dialect.getSession().hasRows(conflicts)
+                && !dialect.getSession().hasRows(differentRows + " AND " + formatHasSavedChild(dialect, foreignKey));
+    }
+
+    /** Returns a condition on the parent of {@code key} that is true if a saved value may reference the row, and never NULL. */
+    static String formatHasSavedChild(Dialect dialect, LocalForeignKey key) {
+        return "coalesce("
+                + SqlText.joinRange(
+                        key.childColumns().size(),
+                        " OR ",
+                        index -> formatParentText(key, index) + " IN ("
+                                + new LocalValues(dialect)
+                                        .formatValueQuery(
+                                                key.child(), key.childColumns().get(index)) + ")")
+                + ", false)";
+    }
+
+    private static String formatParentText(LocalForeignKey key, int index) {
+        return "CAST(" + SqlText.quoteName(key.parentColumns().get(index)) + " AS TEXT)";
+    }
+
+    /** Keeps the saved values that reference an absent row by a renumbered column from returning, because its new key is unknown. */
+    private void detachSavedReferences(Column column) throws SQLException {
+        for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
+            int index = local.findIndex(key.parentColumns(), column.name());
+            if (index >= 0) {
+                new LocalValues(dialect)
+                        .detachValues(
+                                key.child(),
+                                key.childColumns().get(index),
+                                "SELECT " + formatParentText(key, index) + " FROM " + name.toSql());
+            }
+        }
     }
 
     private boolean hasKind(String previousName, Column column) {

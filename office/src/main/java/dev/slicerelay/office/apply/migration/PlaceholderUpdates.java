@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Row;
@@ -14,9 +16,11 @@ import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.rows.LocalValues;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.PlaceholderRows;
 import dev.slicerelay.office.apply.rows.PlaceholderRows.Group;
 import dev.slicerelay.office.apply.rows.PlaceholderRows.KeyUpdate;
+import dev.slicerelay.office.apply.rows.PlaceholderTable;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
@@ -30,7 +34,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gives {@link PlaceholderRows} their real keys before a delivery is applied, so that they keep their local values and children. A row
@@ -72,7 +78,7 @@ public final class PlaceholderUpdates {
 
     private boolean isDroppedCopy(Group group, Table next) throws SQLException {
         Table table = group.table().getTable();
-        if (group.columns().size() > 1 || table.keyColumns().size() > 1) {
+        if (group.columns().size() != 1 || table.keyColumns().size() > 1) {
             return false;
         }
         Column original = table.getColumns(group.columns()).getFirst();
@@ -89,7 +95,58 @@ public final class PlaceholderUpdates {
                                 .count();
     }
 
-    /** Follows the migration's changes of columns. */
+    /** Gives a row another placeholder if another row is delivered with its own. Follows the migration's changes of columns. */
+    public void moveCollidingRows(Iterable<Message.Chunk> chunks, PendingChanges pending) throws SQLException {
+        PlaceholderRows rows = PlaceholderRows.readRows(dialect, schema);
+        for (Group group : rows.listGroups()) {
+            Set<ByteBuffer> keys =
+                    group.findDeliveredKeys(group.generatedIndexes().keySet(), chunks);
+            if (keys.isEmpty()) {
+                continue;
+            }
+            rows.findReturningRows(chunks).getOrDefault(group, List.of()).stream()
+                    .filter(update -> update.key().equals(update.newKey()))
+                    .forEach(update -> keys.remove(update.key()));
+            for (ByteBuffer key : keys) {
+                Optional<KeyUpdate> move =
+                        findUnusedKey(group, key, chunks, pending).map(newKey -> new KeyUpdate(key, newKey));
+                for (KeyUpdate update : writeKeys(group.table(), move.stream().toList())) {
+                    new PlaceholderTable(dialect)
+                            .updateKey(group.table().getTable(), copyBytes(key), copyBytes(update.newKey()));
+                    addDelete(group.table().getIndex(), update.newKey());
+                }
+            }
+        }
+    }
+
+    /** Returns a replacement for {@code key} that no stored, parked, held or delivered row has. */
+    private Optional<ByteBuffer> findUnusedKey(
+            Group group, ByteBuffer key, Iterable<Message.Chunk> chunks, PendingChanges pending) throws SQLException {
+        BoundTable table = group.table();
+        KeyPlaceholders placeholders = new KeyPlaceholders(table.getTable());
+        int generatedIndex = requireNonNull(group.generatedIndexes().get(key));
+        List<PlaceholderTable.Entry> entries = new PlaceholderTable(dialect).listEntries(table.getTable());
+        List<ByteBuffer> candidates = Stream.generate(
+                        () -> ByteBuffer.wrap(placeholders.generateKey(copyBytes(key), generatedIndex)))
+                .limit((long) entries.size() + KeyReplacement.MAX_PLACEHOLDER_ATTEMPTS)
+                .distinct()
+                .toList();
+        Set<ByteBuffer> usedKeys = group.findDeliveredKeys(Set.copyOf(candidates), chunks);
+        entries.forEach(entry -> usedKeys.add(ByteBuffer.wrap(entry.key())));
+        dialect.getRowStatements()
+                .findMatches(
+                        table.getSizeLookup(),
+                        table.createKeyBatch(candidates, PlaceholderUpdates::copyBytes),
+                        (index, _) -> usedKeys.add(candidates.get(index)));
+        for (ByteBuffer candidate : candidates) {
+            if (!usedKeys.contains(candidate) && !pending.hasChange(table.getIndex(), copyBytes(candidate))) {
+                return Optional.of(candidate);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Follows {@link #moveCollidingRows}. */
     public void updateReturningRows(Iterable<Message.Chunk> chunks) throws SQLException {
         for (Map.Entry<Group, List<KeyUpdate>> rows : PlaceholderRows.readRows(dialect, schema)
                 .findReturningRows(chunks)
@@ -125,11 +182,24 @@ public final class PlaceholderUpdates {
 
     /** Returns those of {@code updates} that have succeeded. */
     private List<KeyUpdate> updateKeys(Group group, List<KeyUpdate> updates) throws SQLException {
+        BoundTable table = group.table();
+        List<KeyUpdate> updated = writeKeys(table, updates);
+        if (!updated.isEmpty()) {
+            new LocalValues(dialect)
+                    .deleteEntries(
+                            table,
+                            group.columns(),
+                            table.createKeyBatch(updated, update -> copyBytes(update.newKey())));
+        }
+        return updated;
+    }
+
+    /** As {@link #updateKeys}, and keeps the saved values. */
+    private List<KeyUpdate> writeKeys(BoundTable table, List<KeyUpdate> updates) throws SQLException {
         if (!checksRows) {
             throw new RejectedWriteException("the rows of a table with a placeholder key must be checked one by one");
         }
         hasChangedCatalog = true;
-        BoundTable table = group.table();
         List<Column> key = table.getTable().getColumns(table.getTable().keyColumns());
         BoundTable keyPairs = bindKeyPairs(table, key);
         List<Integer> newColumns =
@@ -156,13 +226,6 @@ public final class PlaceholderUpdates {
                 }
             }
         });
-        if (!updated.isEmpty()) {
-            new LocalValues(dialect)
-                    .deleteEntries(
-                            table,
-                            group.columns(),
-                            table.createKeyBatch(updated, update -> copyBytes(update.newKey())));
-        }
         return updated;
     }
 

@@ -26,12 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class RowMatcher implements AutoCloseable {
     private static final int MAX_BATCH_ROWS = 1024;
     private static final String CONTENT = "hash" + RowEvidence.CONTENT;
+    private static final String GENERATED_INDEX = "coalesce(generated_index, " + PlaceholderTable.NOT_GENERATED + ")";
 
     private final RowEvidence evidence;
     private final SqlSession session;
     private final String hashColumns;
     private final String hashParameters;
-    private final List<List<Integer>> identities = new ArrayList<>();
+    private final List<List<Integer>> identities = new ArrayList<>(List.of(List.of()));
     private boolean hasContraryValues;
 
     /**
@@ -65,7 +66,8 @@ final class RowMatcher implements AutoCloseable {
                 "BEGIN",
                 "CREATE TABLE stored (id INTEGER PRIMARY KEY, previous_key, stored_key, received_key, assumed_key, "
                         + hashColumns
-                        + ", has_received_key, identity_index, new_key, is_proven DEFAULT false, purges_entries DEFAULT false)",
+                        + ", has_received_key, identity_index, generated_index, new_key,"
+                        + " is_proven DEFAULT false, purges_entries DEFAULT false)",
                 "CREATE UNIQUE INDEX stored_new_key ON stored (new_key) WHERE new_key NOTNULL",
                 "CREATE TABLE target (new_key PRIMARY KEY, is_delete, " + hashColumns + ")",
                 "CREATE TABLE candidate (id, new_key, PRIMARY KEY (id, new_key)) WITHOUT ROWID",
@@ -243,12 +245,26 @@ final class RowMatcher implements AutoCloseable {
                 "UPDATE stored SET identity_index = ? WHERE id = ?", identities.indexOf(columnIds), row.id());
     }
 
-    /** Visits the new keys of the rows that {@link #setIdentity} was called for. */
+    /** See {@link PlaceholderTable.Entry#generatedIndex}. */
+    void setGeneratedIndex(UnmatchedRow row, int index) throws SQLException {
+        session.executeUpdate("UPDATE stored SET generated_index = ? WHERE id = ?", index, row.id());
+    }
+
+    int getGeneratedIndex(byte[] newKey) throws SQLException {
+        return session.queryList(
+                        "SELECT " + GENERATED_INDEX + " FROM stored WHERE new_key = ?",
+                        result -> result.getInt(1),
+                        (Object) newKey)
+                .getFirst();
+    }
+
+    /** Visits the new keys of the rows that have an identity or a generated value. */
     void scanIdentities(SqlConsumer<PlaceholderTable.Entry> consumer) throws SQLException {
         session.scanRows(
-                "SELECT new_key, identity_index FROM stored WHERE identity_index NOTNULL",
-                result -> consumer.accept(
-                        new PlaceholderTable.Entry(result.getBytes(1), identities.get(result.getInt(2)))));
+                "SELECT new_key, coalesce(identity_index, 0), " + GENERATED_INDEX
+                        + " FROM stored WHERE identity_index NOTNULL OR generated_index NOTNULL",
+                result -> consumer.accept(new PlaceholderTable.Entry(
+                        result.getBytes(1), identities.get(result.getInt(2)), result.getInt(3))));
     }
 
     /** Returns the new key of the stored row with {@code previousKey}, or that key if there is no such row. */

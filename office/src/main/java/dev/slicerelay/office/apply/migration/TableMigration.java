@@ -133,7 +133,7 @@ final class TableMigration {
         }
     }
 
-    /** Makes a removed column a local one, with only the values that rows reference through {@code keys}. */
+    /** Makes a removed column a local one, with only the values that rows or saved values reference through {@code keys}. */
     private void keepReferencedValues(String column, List<LocalForeignKey> keys) throws SQLException {
         LOG.warn(
                 "Column {} of table {} is no longer replicated, and keeps only the values that local foreign keys reference",
@@ -146,7 +146,8 @@ final class TableMigration {
                         + SqlText.joinEach(
                                 keys,
                                 "",
-                                key -> " AND NOT EXISTS (SELECT 1 FROM (SELECT DISTINCT p." + sqlColumn
+                                key -> " AND NOT " + LocalReferences.formatHasSavedChild(dialect, key)
+                                        + " AND NOT EXISTS (SELECT 1 FROM (SELECT DISTINCT p." + sqlColumn
                                         + " AS _slicerelay_value FROM " + name.toSql() + " p JOIN "
                                         + key.child().toSql() + " c ON " + key.formatJoin("c")
                                         + ") r WHERE _slicerelay_value = " + sqlColumn + ")"));

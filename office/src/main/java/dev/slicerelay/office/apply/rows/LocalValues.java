@@ -17,12 +17,15 @@ import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The table {@code _slicerelay_local_value}, which holds the values that removed rows had in local columns until their keys
@@ -32,10 +35,12 @@ import java.util.regex.Pattern;
  * former ones, and never by an equal value of the new key.
  */
 public final class LocalValues {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalValues.class);
     private static final String ON_CONFLICT =
             " ON CONFLICT (table_name, key_columns, row_key, column_name) DO UPDATE SET value = excluded.value";
     private static final String LIST_GROUPS = SqlText.loadResource("local-value-groups");
     private static final String IN_GROUP = " WHERE table_name = ? AND key_columns = ?";
+    private static final String IS_ENTRY = IN_GROUP + " AND row_key = ? AND column_name = ?";
     private static final Pattern QUOTED_NAME = Pattern.compile("\"((?:[^\"]|\"\")*+)\"");
 
     private final Dialect dialect;
@@ -102,6 +107,70 @@ public final class LocalValues {
                     table.getRowLookup().matches(),
                     formatSaveSuffix(column),
                     keys);
+        }
+    }
+
+    /** As {@link #saveRows}, for generated {@code keys}. The key's name gets a suffix, so that no delivered row matches the entries. */
+    void saveUnidentifiedRows(BoundTable table, RowBatch keys) throws SQLException {
+        saveRows(table, keys);
+        List<Column> key = table.getTable().getColumns(table.getTable().keyColumns());
+        String tableName = table.getTable().getDisplayName();
+        for (LocalColumn column : table.getLocalColumns()) {
+            for (Entry entry : readEntries(
+                    table, new SavedColumn(key, column), table.getRowLookup().matches(), keys)) {
+                List<String> names = key.stream().map(Column::name).toList();
+                do {
+                    names = names.stream().map(name -> name + "~placeholder").toList();
+                } while (session.hasRows(
+                        "SELECT 1 FROM _slicerelay_local_value" + IS_ENTRY,
+                        tableName,
+                        SqlText.quoteNames(names),
+                        entry.rowKey(),
+                        column.name()));
+                session.executeUpdate(
+                        "UPDATE _slicerelay_local_value SET key_columns = ?" + IS_ENTRY,
+                        SqlText.quoteNames(names),
+                        tableName,
+                        formatKeyColumns(key),
+                        entry.rowKey(),
+                        column.name());
+            }
+        }
+    }
+
+    /** Returns a query for the text of the saved values of a column, except NULL. */
+    public String formatValueQuery(TableName table, String columnName) {
+        return "SELECT DISTINCT CAST(value AS TEXT) FROM _slicerelay_local_value"
+                + formatValueCondition(table, columnName);
+    }
+
+    private String formatValueCondition(TableName table, String columnName) {
+        String tableName = List.of("", "public").contains(table.namespace())
+                ? table.name()
+                : table.namespace() + "." + table.name();
+        return " WHERE value IS NOT NULL AND table_name = " + syntax.quoteLiteral(tableName) + " AND column_name = "
+                + syntax.quoteLiteral(columnName);
+    }
+
+    /** Moves the saved values of a column whose text {@code keptValueQuery} does not return to a name with a suffix. */
+    public void detachValues(TableName table, String columnName, String keptValueQuery) throws SQLException {
+        String unusedName = columnName + "~";
+        while (session.hasRows(formatValueQuery(table, unusedName))) {
+            unusedName += "~";
+        }
+        int count = session.executeUpdate(
+                "UPDATE _slicerelay_local_value SET column_name = ?" + formatValueCondition(table, columnName)
+                        + " AND CAST(value AS TEXT) IN (" + formatValueQuery(table, columnName) + " EXCEPT "
+                        + keptValueQuery + ")",
+                unusedName);
+        if (count > 0) {
+            LOG.warn(
+                    "{} saved values of column {} of table {} reference absent rows by a renumbered key, and stay in"
+                            + " _slicerelay_local_value under the name {}",
+                    count,
+                    columnName,
+                    table,
+                    unusedName);
         }
     }
 
@@ -289,7 +358,7 @@ public final class LocalValues {
     }
 
     private void deleteEntries(BoundTable table, SavedColumn saved, List<Entry> entries) throws SQLException {
-        String sql = "DELETE FROM _slicerelay_local_value" + IN_GROUP + " AND row_key = ? AND column_name = ?";
+        String sql = "DELETE FROM _slicerelay_local_value" + IS_ENTRY;
         String keyColumns = formatKeyColumns(saved.key());
         for (Entry entry : entries) {
             session.bindParameters(

@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -35,12 +37,30 @@ public final class PlaceholderRows {
 
     private final List<Group> groups;
 
-    /** The rows of one table whose identity is in the same {@code columns}. Keys and identities are encoded. */
+    /**
+     * The rows of one table whose identity is in the same {@code columns}, which are none if they have no identity. Keys and identities
+     * are encoded.
+     *
+     * @param generatedIndexes the {@link PlaceholderTable.Entry#generatedIndex} of each key that has one
+     */
     public record Group(
             BoundTable table,
             List<Integer> columns,
             Map<ByteBuffer, ByteBuffer> keysByIdentity,
-            Set<ByteBuffer> keys) {}
+            Set<ByteBuffer> keys,
+            Map<ByteBuffer, Integer> generatedIndexes) {
+        /** Returns those of {@code candidates} that are keys of an insert or update in {@code chunks}. */
+        public Set<ByteBuffer> findDeliveredKeys(Set<ByteBuffer> candidates, Iterable<Message.Chunk> chunks) {
+            Set<ByteBuffer> deliveredKeys = new LinkedHashSet<>();
+            scanUpserts(table, candidates.isEmpty() ? List.of() : chunks, row -> {
+                ByteBuffer key = encodeColumns(row, table.getTable().keyColumns());
+                if (candidates.contains(key)) {
+                    deliveredKeys.add(key);
+                }
+            });
+            return deliveredKeys;
+        }
+    }
 
     /** A stored row's {@code key}, and the one that it has at the source. */
     public record KeyUpdate(ByteBuffer key, ByteBuffer newKey) {}
@@ -81,6 +101,7 @@ public final class PlaceholderRows {
             Dialect dialect, BoundTable table, List<Integer> columns, List<PlaceholderTable.Entry> entries)
             throws SQLException {
         Map<ByteBuffer, ByteBuffer> keysByIdentity = new HashMap<>();
+        Map<ByteBuffer, Integer> generatedIndexes = new HashMap<>();
         Lookup lookup = table.getRowLookup();
         dialect.getRowStatements()
                 .findMatches(
@@ -88,13 +109,15 @@ public final class PlaceholderRows {
                         table.createKeyBatch(entries, PlaceholderTable.Entry::key),
                         (index, result) -> {
                             Row row = table.parseImage(table.getRowDecoder().mapRow(result));
-                            if (columns.stream().noneMatch(row::isNull)) {
-                                keysByIdentity.put(
-                                        encodeColumns(row, columns),
-                                        ByteBuffer.wrap(entries.get(index).key()));
+                            PlaceholderTable.Entry entry = entries.get(index);
+                            if (!columns.isEmpty() && columns.stream().noneMatch(row::isNull)) {
+                                keysByIdentity.put(encodeColumns(row, columns), ByteBuffer.wrap(entry.key()));
+                            }
+                            if (entry.generatedIndex() != PlaceholderTable.NOT_GENERATED) {
+                                generatedIndexes.put(ByteBuffer.wrap(entry.key()), entry.generatedIndex());
                             }
                         });
-        return new Group(table, columns, keysByIdentity, Set.copyOf(keysByIdentity.values()));
+        return new Group(table, columns, keysByIdentity, Set.copyOf(keysByIdentity.values()), generatedIndexes);
     }
 
     private static ByteBuffer encodeColumns(Row row, List<Integer> columns) {
@@ -107,29 +130,42 @@ public final class PlaceholderRows {
         return groups;
     }
 
+    private static void scanUpserts(BoundTable table, Iterable<Message.Chunk> chunks, Consumer<Row> consumer) {
+        for (Message.Chunk chunk : chunks) {
+            if (chunk.table() == table.getIndex()
+                    && chunk.operation() != Operation.DELETE
+                    && chunk.rowCount() > 0
+                    && RowStub.findImage(chunk) == null) {
+                RowBlock block = ChunkCodec.decodeChunk(table.getSchema(), chunk);
+                for (int index = 0; index < chunk.rowCount(); index++) {
+                    consumer.accept(block.moveTo(index));
+                }
+            }
+        }
+    }
+
+    /** Returns whether a row of {@code chunks} has the identity or the generated key of one of these rows. */
+    public boolean isAffectedBy(Iterable<Message.Chunk> chunks) {
+        return !findReturningRows(chunks).isEmpty()
+                || groups.stream()
+                        .anyMatch(group -> !group.findDeliveredKeys(
+                                        group.generatedIndexes().keySet(), chunks)
+                                .isEmpty());
+    }
+
     /** Returns the rows whose identity exactly one row of {@code chunks} has. No list is empty. */
     public Map<Group, List<KeyUpdate>> findReturningRows(Iterable<Message.Chunk> chunks) {
         Map<Group, List<KeyUpdate>> updates = new LinkedHashMap<>();
         for (Group group : groups) {
             BoundTable table = group.table();
             Map<ByteBuffer, Set<ByteBuffer>> newKeys = new LinkedHashMap<>();
-            for (Message.Chunk chunk : chunks) {
-                if (chunk.table() != table.getIndex()
-                        || chunk.operation() == Operation.DELETE
-                        || chunk.rowCount() == 0
-                        || RowStub.findImage(chunk) != null) {
-                    continue;
+            scanUpserts(table, group.keysByIdentity().isEmpty() ? List.of() : chunks, row -> {
+                ByteBuffer key = group.keysByIdentity().get(encodeColumns(row, group.columns()));
+                if (key != null) {
+                    newKeys.computeIfAbsent(key, _ -> new HashSet<>())
+                            .add(encodeColumns(row, table.getTable().keyColumns()));
                 }
-                RowBlock block = ChunkCodec.decodeChunk(table.getSchema(), chunk);
-                for (int index = 0; index < chunk.rowCount(); index++) {
-                    Row row = block.moveTo(index);
-                    ByteBuffer key = group.keysByIdentity().get(encodeColumns(row, group.columns()));
-                    if (key != null) {
-                        newKeys.computeIfAbsent(key, _ -> new HashSet<>())
-                                .add(encodeColumns(row, table.getTable().keyColumns()));
-                    }
-                }
-            }
+            });
             List<KeyUpdate> rows = newKeys.entrySet().stream()
                     .filter(row -> row.getValue().size() == 1)
                     .map(row -> new KeyUpdate(
@@ -142,16 +178,25 @@ public final class PlaceholderRows {
         return updates;
     }
 
-    /** Saves the local values of the rows with {@code keys}, which are about to be deleted: each under its identity, or else its key. */
+    /** Saves the local values of the rows with {@code keys}, which are about to be deleted: each under its identity, or else its key. A generated key matches no later row. */
     void saveRows(LocalValues values, BoundTable table, RowBatch keys) throws SQLException {
         RowBatch remaining = keys;
         for (Group group : groups) {
             if (group.table().getIndex() == table.getIndex()) {
                 List<byte[]> placeholders = new ArrayList<>();
+                List<byte[]> unidentifiedKeys = new ArrayList<>();
                 List<byte[]> others = new ArrayList<>();
                 for (int index = 0; index < remaining.size(); index++) {
                     byte[] key = RowWriter.encodeRow(remaining.getRow(index));
-                    (group.keys().contains(ByteBuffer.wrap(key)) ? placeholders : others).add(key);
+                    if (group.keys().contains(ByteBuffer.wrap(key))) {
+                        placeholders.add(key);
+                    } else {
+                        (group.generatedIndexes().containsKey(ByteBuffer.wrap(key)) ? unidentifiedKeys : others)
+                                .add(key);
+                    }
+                }
+                if (!unidentifiedKeys.isEmpty()) {
+                    values.saveUnidentifiedRows(table, table.createKeyBatch(unidentifiedKeys, key -> key));
                 }
                 if (!placeholders.isEmpty()) {
                     values.deleteEntries(table, group.columns(), table.createKeyBatch(placeholders, key -> key));

@@ -13,14 +13,20 @@ import java.util.stream.Stream;
  * its first entry.
  */
 public final class PlaceholderTable {
+    public static final int NOT_GENERATED = -1;
+
     private static final String NAME = "_slicerelay_placeholder";
 
     private final Dialect dialect;
     private boolean isCreated;
 
-    /** The encoded key of a stored row, and the ids of the columns that identify it at the source. */
+    /**
+     * The encoded key of a stored row, and the ids of the columns that identify it at the source, if any do.
+     *
+     * @param generatedIndex the index in the key of a value that the office has generated, or {@link #NOT_GENERATED}
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Entry(byte[] key, List<Integer> columnIds) {}
+    public record Entry(byte[] key, List<Integer> columnIds, int generatedIndex) {}
 
     public PlaceholderTable(Dialect dialect) throws SQLException {
         this.dialect = dialect;
@@ -33,12 +39,19 @@ public final class PlaceholderTable {
                 : dialect.getSession()
                         .queryList(
                                 "SELECT row_key, column_ids FROM " + NAME + " WHERE table_id = ?",
-                                result -> new Entry(
-                                        result.getBytes(1),
-                                        Stream.of(result.getString(2).split(",", -1))
-                                                .map(Integer::valueOf)
-                                                .toList()),
+                                result -> parseEntry(
+                                        result.getBytes(1), result.getString(2).split(":", -1)),
                                 table.id());
+    }
+
+    private static Entry parseEntry(byte[] key, String[] parts) {
+        return new Entry(
+                key,
+                Stream.of(parts[0].split(",", -1))
+                        .filter(id -> !id.isEmpty())
+                        .map(Integer::valueOf)
+                        .toList(),
+                parts.length > 1 ? Integer.parseInt(parts[1]) : NOT_GENERATED);
     }
 
     /** Keeps an entry that the row has already. */
@@ -52,7 +65,17 @@ public final class PlaceholderTable {
                         "INSERT INTO " + NAME + " VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
                         table.id(),
                         entry.key(),
-                        SqlText.joinEach(entry.columnIds(), ",", String::valueOf));
+                        SqlText.joinEach(entry.columnIds(), ",", String::valueOf)
+                                + (entry.generatedIndex() == NOT_GENERATED ? "" : ":" + entry.generatedIndex()));
+    }
+
+    public void updateKey(Table table, byte[] key, byte[] newKey) throws SQLException {
+        dialect.getSession()
+                .executeUpdate(
+                        "UPDATE " + NAME + " SET row_key = ? WHERE table_id = ? AND row_key = ?",
+                        newKey,
+                        table.id(),
+                        key);
     }
 
     /** Deletes the entries of {@code table}, and returns them. */

@@ -7,14 +7,13 @@ import dev.slicerelay.model.Warning;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local values and children stay with their rows through a change of the key, or else stay saved. */
-class KeyChangeTest extends OfficeTestBase {
+class KeyChangeTest extends KeyChangeTestBase {
     private static final String PART = "part: id integer; item_id integer > item.id";
     private static final String UUID_PREFIX = "00000000-0000-0000-0000-00000000000";
 
@@ -152,7 +151,27 @@ class KeyChangeTest extends OfficeTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"inet", "cidr", "macaddr", "macaddr8", "interval", "jsonb"})
+    @ValueSource(
+            strings = {
+                "inet",
+                "cidr",
+                "macaddr",
+                "macaddr8",
+                "interval",
+                "jsonb",
+                "int4range",
+                "int8multirange",
+                "numrange",
+                "daterange",
+                "tsrange",
+                "tstzmultirange",
+                "integer[]",
+                "uuid[]",
+                "bit(3)",
+                "bit varying",
+                "pg_lsn",
+                "time with time zone"
+            })
     void parentIsRetainedUnderAKeyTypeWithItsOwnSyntax(String type) throws SQLException {
         loadItems("id integer", "1", "2");
         addNote("id", "integer", "1), (2");
@@ -556,30 +575,6 @@ class KeyChangeTest extends OfficeTestBase {
         office.executeSql("INSERT INTO note VALUES (50)");
         office.deliverChanges("-item|50");
         assertThat(office.listExceptions()).containsExactly("RETAINED item|50");
-    }
-
-    private void loadItems(String columns, String... rows) throws SQLException {
-        migrateItems(columns, rows);
-        office.executeSql("ALTER TABLE item ADD COLUMN shelf text", "UPDATE item SET shelf = 's' || id");
-    }
-
-    private void migrateItems(String columns, String... rows) {
-        office.setSchema(TestSchemas.parseSchema("item: " + columns));
-        office.reconcileRows(Stream.of(rows).map(row -> "item|" + row).toArray(String[]::new));
-    }
-
-    private void addNote(String column, String type, String value) throws SQLException {
-        office.executeSql(
-                "CREATE TABLE note (item_key " + type + " REFERENCES item (" + column + ") ON DELETE CASCADE)",
-                "INSERT INTO note VALUES (" + value + ")");
-    }
-
-    private void assertShelves(String columns, String... expectedRows) throws SQLException {
-        assertThat(office.queryRows("SELECT " + columns + ", shelf FROM item")).containsExactlyInAnyOrder(expectedRows);
-    }
-
-    private List<String> listSavedValues() throws SQLException {
-        return office.queryRows("SELECT key_columns, row_key, value FROM _slicerelay_local_value");
     }
 
     private List<Warning.Kind> listWarningKinds() {

@@ -70,8 +70,8 @@ class OpenKeyIssuesTest extends OfficeTestBase {
 
     @Test
     void rowWithThePlaceholdersKeyDoesNotReplaceARetainedRow() throws SQLException {
-        migrateTable("item: new_id#2 bigint; number#3 smallint key");
-        office.deliverChanges("+item|9|32767");
+        migrateTable("item: new_id#2 bigint; flag#3 boolean key");
+        office.deliverChanges("+item|8|t", "+item|9|f");
         List<String> parents = office.queryRows("SELECT new_id FROM item JOIN note ON item_id = id");
 
         KnownIssue.expectFailure(
