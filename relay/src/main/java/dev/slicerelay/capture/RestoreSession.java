@@ -76,7 +76,7 @@ final class RestoreSession {
                 throw createRefusal();
             }
         }
-        if (target.replacesAllTablesOf(bindings)) {
+        if (target.replacesMostTablesOf(bindings)) {
             requireAccepted(snapshot);
         }
     }
@@ -87,7 +87,7 @@ final class RestoreSession {
                 && (target.lacksReferenceOf(bindings) || target.lacksReferenceOf(readActiveBindings(snapshot)))) {
             throw createRefusal();
         }
-        if (target.replacesAllTablesOf(bindings)) {
+        if (target.replacesMostTablesOf(bindings)) {
             requireAccepted(snapshot);
         }
     }
@@ -127,11 +127,11 @@ final class RestoreSession {
         return Sql.getResource(RestoreSession.class, name);
     }
 
-    /** Refuses a catalog in which every captured table has been replaced, unless accept-history has run since the latest horizon. */
+    /** Refuses a catalog in which most captured tables have been replaced, unless accept-history has run since the latest horizon. */
     private static void requireAccepted(Connection snapshot) throws SQLException {
         if (Sql.queryOneRow(snapshot, getStatement("awaits-acceptance.sql"), row -> row.getBoolean(1))) {
             throw new ConfigurationException(
-                    "every captured table was replaced, as by a restore, so offices may hold changes that the source has lost;"
+                    "every captured table was replaced, or most were, as by a restore, so offices may hold changes that the source has lost;"
                             + " copy what you need from them, and run \"slicerelay accept-history\"");
         }
     }

@@ -46,13 +46,17 @@ public record Compilation(
                                 && Set.copyOf(key.childColumnIds()).equals(Set.copyOf(other.childColumnIds()))));
     }
 
-    /** Returns whether several tables are captured, and none has a relation of {@code otherBindings}. */
-    public boolean replacesAllTablesOf(String otherBindings) {
-        List<TableIdentity> others = Bindings.parseJson(otherBindings).identities();
-        return identities.size() > 1
-                && identities.stream()
-                        .noneMatch(
-                                table -> others.stream().anyMatch(other -> other.relationId() == table.relationId()));
+    /**
+     * Returns whether the offices table, and with it more than half of several captured tables, has no relation of {@code otherBindings}.
+     * A restore leaves the tables that are newer than its dump.
+     */
+    public boolean replacesMostTablesOf(String otherBindings) {
+        Set<Long> others = listRelationIds(otherBindings);
+        long replacedCount = identities.stream()
+                .filter(table -> !others.contains(table.relationId()))
+                .count();
+        return replacedCount > Math.max(1, identities.size() / 2)
+                && !others.contains(identities.get(definition.officesTable()).relationId());
     }
 
     /** Returns whether every captured table has a relation of {@code otherBindings}. */

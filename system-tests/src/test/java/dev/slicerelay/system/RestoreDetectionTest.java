@@ -155,6 +155,23 @@ class RestoreDetectionTest {
                 () -> assertThat(refusal).contains(REFUSAL));
     }
 
+    @Test
+    void completedRestoreThatLeavesNewerTableNeedsAcceptance() throws SQLException, IOException {
+        createDump("--format=custom", "--table=branch", "--table=customer");
+        owner.execute("CREATE TABLE notice (id int PRIMARY KEY)");
+        Path rules = Files.writeString(
+                dumpFile.resolveSibling("rules.yaml"),
+                "{offices: branch, rules: [{table: customer, office_column: branch_id}, {table: notice, all_offices: true}]}");
+        OwnedSource.runCommand(owner, "init", "--allow-removal", "--rules", rules.toString())
+                .requireSuccess();
+
+        runClientProgram(owner, "pg_restore", "--clean", dumpFile.toString()).requireSuccess();
+
+        assertThat(tryAppendHorizon()).contains("accept-history");
+        OwnedSource.runCommand(owner, "accept-history").requireSuccess();
+        assertThat(tryAppendHorizon()).isEmpty();
+    }
+
     private void assertInterruptionNeedsInit(Database access, String program, String... arguments) throws SQLException {
         try (Connection _ = lockArchive("ACCESS SHARE")) {
             CompletableFuture<CommandResult> restore = startBlockedProgram(access, program, arguments);
