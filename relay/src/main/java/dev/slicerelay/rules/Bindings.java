@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.SyntheticKey;
+import dev.slicerelay.rules.Identities.TableColumn;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -221,11 +223,14 @@ record Bindings(
     /**
      * The bindings under one table name. Map keys are names in the rules file.
      *
+     * @param exclusions also has the columns of {@link UnfollowedAttributes}
      * @param foreignKeys for each parent table, the referencing columns of the key that a rule without via uses
-     * @param unfollowedKeyNames the constraints that {@code follow: false} has covered since init
+     * @param unfollowedKeyNames the constraints that {@code follow: false} has covered since init, and each such entry that
+     *     covers a declared reference
      * @param unfollowedKeys every key that each such entry has covered since it was installed, by the ids of its columns and parent
      * @param droppedColumnNames the names that each dropped column has had since init
-     * @param excludedTables the last known name of each relation that {@code exclude: true} has covered, by its object id
+     * @param excludedTables the last known name of each relation that {@code exclude: true} has covered, and of each
+     *     referenced partition of a table with any exclusion, by its object id
      * @param omittedColumnIds the columns that include_columns omitted at init
      */
     record BoundTable(
@@ -262,6 +267,27 @@ record Bindings(
     record BoundExclusion(Set<String> names, List<Attribute> attributes, Map<String, Set<String>> namesByTable) {
         static BoundExclusion createEmpty() {
             return new BoundExclusion(new TreeSet<>(), new ArrayList<>(), new TreeMap<>());
+        }
+
+        /** Returns the columns that {@code attributes} are now. */
+        List<TableColumn> listTargets(Identities identities) {
+            if (identities.isRestored()) {
+                return identities.getCatalog().tables().values().stream()
+                        .flatMap(table -> TableColumn.findColumns(
+                                table, namesByTable.getOrDefault(table.getQualifiedName(), Set.of())))
+                        .toList();
+            }
+            return attributes.stream()
+                    .flatMap(attribute -> identities.findColumn(attribute).stream())
+                    .toList();
+        }
+
+        void addAttribute(Identities identities, TableColumn target) {
+            namesByTable
+                    .computeIfAbsent(target.table().getQualifiedName(), _ -> new TreeSet<>())
+                    .add(target.column().name());
+            attributes.add(identities.getAttribute(target.table(), target.column()));
+            attributes.sort(Comparator.comparingLong(Attribute::relationId).thenComparingInt(Attribute::number));
         }
     }
 

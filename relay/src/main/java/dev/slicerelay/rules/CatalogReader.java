@@ -70,6 +70,10 @@ final class CatalogReader {
         Map<Long, List<Reference>> references = readReferences();
         Map<Long, List<Derivation>> derivations = readDerivations();
         Map<Long, String> refusals = findRefusals();
+        Map<Long, List<Long>> partitionIds = relations.values().stream()
+                .filter(Relation::isReferencedPartition)
+                .collect(
+                        Collectors.groupingBy(Relation::rootId, Collectors.mapping(Relation::id, Collectors.toList())));
         Map<Long, SourceTable> tables = new LinkedHashMap<>();
         relations.forEach((id, relation) -> tables.put(
                 id,
@@ -83,6 +87,7 @@ final class CatalogReader {
                         relation.parentIds.stream()
                                 .filter(relations::containsKey)
                                 .toList(),
+                        partitionIds.getOrDefault(id, List.of()),
                         columns.getOrDefault(id, List.of()),
                         indexes.getOrDefault(id, List.of()),
                         references.getOrDefault(id, List.of()),
@@ -127,6 +132,7 @@ final class CatalogReader {
                 row.getString("relname"),
                 row.getBoolean("is_view"),
                 row.getBoolean("inherited"),
+                row.getBoolean("is_referenced_partition"),
                 List.of((Long[]) row.getArray("parent_ids").getArray()),
                 readRefusal(row));
     }
@@ -258,6 +264,7 @@ final class CatalogReader {
             String name,
             boolean isView,
             boolean inherited,
+            boolean isReferencedPartition,
             List<Long> parentIds,
             @Nullable String refusal) {}
 }

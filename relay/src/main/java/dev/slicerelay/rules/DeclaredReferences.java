@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 final class DeclaredReferences {
     private final NameResolver resolver;
+    private final Identities identities;
     private final Bindings previous;
     private final UnfollowedKeys unfollowedKeys;
     /** Entries with the same ends are one reference, which a row holds if it passes any of their predicates. */
@@ -32,6 +33,7 @@ final class DeclaredReferences {
 
     DeclaredReferences(NameResolver resolver, Identities identities, Bindings previous) {
         unfollowedKeys = new UnfollowedKeys(resolver, identities, previous);
+        this.identities = identities;
         this.previous = previous;
         this.resolver = resolver;
     }
@@ -41,18 +43,41 @@ final class DeclaredReferences {
         for (ReferenceEntry entry : entries.stream()
                 .sorted(Comparator.comparing(other -> !other.follows()))
                 .toList()) {
-            refusals.runStep(() -> resolver.resolveUnlessDropped(entry.table())
-                    .filter(child -> isApproved.test(child.id()))
-                    .ifPresent(child -> {
-                        requireBaseTable(child, entry);
-                        Optional<List<Integer>> columnIds = resolveColumns(entry.table(), entry.columns());
-                        if (entry.follows()) {
-                            columnIds.ifPresent(ids -> declareReference(entry, child, ids));
-                        } else {
-                            unfollowKeys(entry, child, columnIds.orElse(List.of()));
-                        }
-                    }));
+            refusals.runStep(() -> resolveEntry(entry, isApproved));
         }
+    }
+
+    private void resolveEntry(ReferenceEntry entry, LongPredicate isApproved) {
+        Optional<SourceTable> table = resolver.resolveUnlessDropped(entry.table());
+        Optional<SourceTable> approved = table.filter(child -> isApproved.test(child.id()));
+        List<List<Integer>> unfollowedColumnIds = new ArrayList<>();
+        approved.ifPresent(child -> {
+            requireBaseTable(child, entry);
+            Optional<List<Integer>> columnIds = resolveColumns(entry.table(), entry.columns());
+            if (entry.follows()) {
+                columnIds.ifPresent(ids -> declareReference(entry, child, ids));
+            } else {
+                columnIds.ifPresent(unfollowedColumnIds::add);
+                unfollowKeys(entry, child, columnIds.orElse(List.of()))
+                        .forEach(key -> unfollowedColumnIds.add(key.childColumnIds()));
+            }
+        });
+        if (!entry.follows()) {
+            UnfollowedAttributes attributes = new UnfollowedAttributes(resolver, identities, entry);
+            attributes.bindFormerKeys(approved).stream()
+                    .filter(key -> hasParent(entry, key))
+                    .forEach(key -> unfollowedLines.putIfAbsent(key, entry.line()));
+            table.ifPresent(child -> attributes.storeBindings(child, unfollowedColumnIds));
+        }
+    }
+
+    /** Returns false if {@code entry} names a parent that {@code key} does not reference. */
+    private boolean hasParent(ReferenceEntry entry, Reference key) {
+        return entry.parent() == null || findParentId(entry.parent()).equals(Optional.of(key.parentId()));
+    }
+
+    private Optional<Long> findParentId(Name parentName) {
+        return resolver.resolveUnlessDropped(parentName).map(SourceTable::id);
     }
 
     /** Returns {@code catalog} with the declared references, except those that equal a followed foreign key. */
@@ -161,29 +186,30 @@ final class DeclaredReferences {
         }
     }
 
-    /** {@code columnIds} is empty if a column of {@code entry} has been dropped. */
-    private void unfollowKeys(ReferenceEntry entry, SourceTable child, List<Integer> columnIds) {
+    /** Returns the covered keys. {@code columnIds} is empty if a column of {@code entry} has been dropped. */
+    private List<Reference> unfollowKeys(ReferenceEntry entry, SourceTable child, List<Integer> columnIds) {
         if (columnIds.isEmpty()) {
             unfollowedKeys.requireCounterparts(entry, child);
         }
         Name parentName = entry.parent();
         String entryId = columnIds.stream().sorted().toList().toString();
-        Predicate<Reference> matches = key ->
-                key.childId() == child.id() && Set.copyOf(key.childColumnIds()).equals(Set.copyOf(columnIds));
+        Predicate<Reference> matches = key -> key.childId() == child.id()
+                && Set.copyOf(key.childColumnIds()).equals(Set.copyOf(columnIds))
+                && hasParent(entry, key);
         if (parentName != null) {
-            Optional<Long> parentId = resolver.resolveUnlessDropped(parentName).map(SourceTable::id);
-            matches = matches.and(key -> parentId.equals(Optional.of(key.parentId())));
-            entryId += parentId.orElse(0L);
+            entryId += findParentId(parentName).orElse(0L);
         }
         List<Reference> keys = unfollowedKeys.bindKeys(
                 entry.table(),
                 entryId,
                 child.references().stream().filter(matches).toList());
-        if (child.references().stream().noneMatch(matches)) {
-            keys = Stream.concat(keys.stream(), declarations.keySet().stream().filter(matches))
-                    .toList();
+        List<Reference> declaredKeys =
+                declarations.keySet().stream().filter(matches).toList();
+        if (unfollowedKeys.bindDeclaredKeys(
+                entry, entryId, declaredKeys, child.references().stream().anyMatch(matches))) {
+            keys = Stream.concat(keys.stream(), declaredKeys.stream()).toList();
         }
-        if (keys.isEmpty() && parentName == null && !resolver.followsBindings()) {
+        if (keys.isEmpty() && declaredKeys.isEmpty() && parentName == null && !resolver.followsBindings()) {
             Name columns = new Name(child.getColumnNames(columnIds).toString(), entry.line());
             throw new RulesException(
                     entry.line(),
@@ -193,6 +219,7 @@ final class DeclaredReferences {
                                             .toString())));
         }
         keys.forEach(key -> unfollowedLines.putIfAbsent(key, entry.line()));
+        return keys;
     }
 
     /** Returns the id of each of {@code names}, unless one has been dropped. */

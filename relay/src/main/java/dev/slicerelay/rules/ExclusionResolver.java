@@ -1,16 +1,13 @@
 package dev.slicerelay.rules;
 
-import dev.slicerelay.rules.Bindings.Attribute;
 import dev.slicerelay.rules.Bindings.BoundExclusion;
 import dev.slicerelay.rules.Identities.TableColumn;
 import dev.slicerelay.rules.RulesFile.Exclusion;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,6 +60,7 @@ final class ExclusionResolver {
             }
             case INCLUDE_COLUMNS -> excludeOtherColumns(exclusion, requireBaseTable(exclusion), refusals);
         }
+        resolver.resolveUnlessDropped(tableName).ifPresent(table -> tableExclusions.recordPartitions(tableName, table));
     }
 
     /** Refuses a file under which offices would receive a table or a column that the same entry covered until it was renamed. */
@@ -85,10 +83,11 @@ final class ExclusionResolver {
                 throw new RulesException(
                         former.tableName.line(),
                         "table \"" + former.tableName.text() + "\" has excluded columns and was renamed to "
-                                + table.getDisplayName() + ", so they must be listed under that name; "
+                                + table.getDisplayName()
+                                + ", or had that partition, so they must be listed under that name; "
                                 + NameResolver.RERUN_INIT);
             }
-            addAttribute(former.binding, former.target);
+            former.binding.addAttribute(identities, former.target);
         }
     }
 
@@ -118,7 +117,7 @@ final class ExclusionResolver {
         table.columns().stream()
                 .filter(column -> !included.contains(column))
                 .forEach(column -> targets.add(new TableColumn(table, column)));
-        for (TableColumn target : listTargets(findPreviousExclusion(tableName, OMITTED_COLUMNS_KEY))) {
+        for (TableColumn target : listTargets(tableName, findPreviousExclusion(tableName, OMITTED_COLUMNS_KEY))) {
             boolean isOfReplacedTable = target.table().id() != table.id();
             if (isOfReplacedTable && resolver.followsBindings()) {
                 targets.add(target);
@@ -132,7 +131,7 @@ final class ExclusionResolver {
         }
         for (TableColumn target : targets) {
             excluded.addColumn(target.table(), target.column().id(), tableName.line(), "add it to include_columns");
-            addAttribute(binding, target);
+            binding.addAttribute(identities, target);
         }
         resolver.getCurrentBinding(tableName).exclusions().put(OMITTED_COLUMNS_KEY, binding);
         Set<Integer> omittedIds = resolver.getCurrentBinding(tableName).omittedColumnIds();
@@ -180,28 +179,26 @@ final class ExclusionResolver {
                 .findFirst();
     }
 
-    private static Stream<TableColumn> findColumns(SourceTable table, Set<String> names) {
-        return table.columns().stream()
-                .filter(column -> names.contains(column.name()))
-                .map(column -> new TableColumn(table, column));
-    }
-
-    private List<TableColumn> listTargets(Optional<BoundExclusion> exclusion) {
-        if (exclusion.isPresent() && identities.isRestored()) {
-            return identities.getCatalog().tables().values().stream()
-                    .flatMap(table -> findColumns(
-                            table, exclusion.get().namesByTable().getOrDefault(table.getQualifiedName(), Set.of())))
-                    .toList();
-        }
+    /** Returns the columns that {@code exclusion} covered, with those of the partitions that have been detached since. */
+    private List<TableColumn> listTargets(Name tableName, Optional<BoundExclusion> exclusion) {
         return exclusion.stream()
-                .flatMap(present -> present.attributes().stream())
-                .flatMap(attribute -> identities.findColumn(attribute).stream())
+                .flatMap(present -> {
+                    Set<String> names = present.namesByTable().values().stream()
+                            .flatMap(Set::stream)
+                            .collect(Collectors.toSet());
+                    return Stream.concat(
+                            present.listTargets(identities).stream(),
+                            tableExclusions.listPreviousTables(tableName).stream()
+                                    .filter(table -> !table.isViewOrPartition())
+                                    .flatMap(table -> TableColumn.findColumns(table, names)));
+                })
+                .distinct()
                 .toList();
     }
 
     private void excludeColumn(Name tableName, SourceTable table, Name name) {
         Optional<BoundExclusion> previous = findPreviousExclusion(tableName, name.text());
-        List<TableColumn> previousTargets = listTargets(previous);
+        List<TableColumn> previousTargets = listTargets(tableName, previous);
         BoundExclusion binding = BoundExclusion.createEmpty();
         Set<TableColumn> targets = new LinkedHashSet<>();
         if (resolver.followsBindings()
@@ -222,7 +219,7 @@ final class ExclusionResolver {
                             .name());
             Stream.concat(
                             previousTargets.stream(),
-                            previous.stream().flatMap(earlier -> findColumns(table, earlier.names())))
+                            previous.stream().flatMap(earlier -> TableColumn.findColumns(table, earlier.names())))
                     .forEach(target -> formerExclusions.add(new FormerExclusion(tableName, name, target, binding)));
         }
         binding.names()
@@ -242,21 +239,12 @@ final class ExclusionResolver {
         }
         for (TableColumn target : targets) {
             excluded.addColumn(target.table(), target.column().id(), name.line(), "remove it from exclude_columns");
-            addAttribute(binding, target);
+            binding.addAttribute(identities, target);
             if (target.table().id() == table.id()) {
                 binding.names().add(target.column().name());
             }
         }
         resolver.getCurrentBinding(tableName).exclusions().put(name.text(), binding);
-    }
-
-    private void addAttribute(BoundExclusion binding, TableColumn target) {
-        binding.namesByTable()
-                .computeIfAbsent(target.table().getQualifiedName(), _ -> new TreeSet<>())
-                .add(target.column().name());
-        binding.attributes().add(identities.getAttribute(target.table(), target.column()));
-        binding.attributes()
-                .sort(Comparator.comparingLong(Attribute::relationId).thenComparingInt(Attribute::number));
     }
 
     /** Fails if {@code table} has replaced another and may hold an excluded column of it under another name. */

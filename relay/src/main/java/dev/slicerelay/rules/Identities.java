@@ -216,5 +216,11 @@ final class Identities {
                 .toList();
     }
 
-    record TableColumn(SourceTable table, SourceColumn column) {}
+    record TableColumn(SourceTable table, SourceColumn column) {
+        static Stream<TableColumn> findColumns(SourceTable table, Set<String> names) {
+            return table.columns().stream()
+                    .filter(column -> names.contains(column.name()))
+                    .map(column -> new TableColumn(table, column));
+        }
+    }
 }

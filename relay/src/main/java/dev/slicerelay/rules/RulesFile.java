@@ -127,7 +127,13 @@ public final class RulesFile {
             boolean follows,
             @Nullable Name parent,
             List<Name> parentColumns,
-            @Nullable Where where) {}
+            @Nullable Where where) {
+        /** Returns the name of an entry with {@code follow: false} in the bindings of its table. */
+        String formatBindingKey() {
+            return "follow: false " + columns.stream().map(Name::text).toList() + " ("
+                    + (parent == null ? "" : parent.text()) + ")";
+        }
+    }
 
     /** A predicate. {@code index} numbers the predicates of the file. */
     record Where(String sql, int line, int index) {}

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param isViewOrPartition whether its rows can be replicated only under another table's name
  * @param inherited whether it has inheritance children, which are not partitions
  * @param parentIds the tables from which it directly inherits
+ * @param referencedPartitionIds its partitions, at any depth, that a foreign key references directly
  * @param references the foreign keys of the table and of its partitions
  * @param derivations the inputs of the generated columns of the table and of its partitions
  */
@@ -27,6 +29,7 @@ record SourceTable(
         boolean isViewOrPartition,
         boolean inherited,
         List<Long> parentIds,
+        List<Long> referencedPartitionIds,
         List<SourceColumn> columns,
         List<Index> indexes,
         List<Reference> references,
@@ -58,8 +61,8 @@ record SourceTable(
                 })
                 .sorted(Reference.ORDER)
                 .toList();
-        List<Long> newParentIds = parentIds.stream()
-                .map(parentId -> getIdentity.apply(parentId).id())
+        UnaryOperator<List<Long>> translateTableIds = tableIds -> tableIds.stream()
+                .map(tableId -> getIdentity.apply(tableId).id())
                 .toList();
         return new SourceTable(
                 identity.id(),
@@ -68,7 +71,8 @@ record SourceTable(
                 refusal,
                 isViewOrPartition,
                 inherited,
-                newParentIds,
+                translateTableIds.apply(parentIds),
+                translateTableIds.apply(referencedPartitionIds),
                 newColumns,
                 newIndexes,
                 newReferences,
@@ -88,6 +92,7 @@ record SourceTable(
                 isViewOrPartition,
                 inherited,
                 parentIds,
+                referencedPartitionIds,
                 columns,
                 indexes,
                 newReferences,

@@ -47,6 +47,14 @@ final class TableExclusions {
         }
     }
 
+    /** Records the partitions of {@code table} that a foreign key would reach under their own names if they were detached. */
+    void recordPartitions(Name name, SourceTable table) {
+        table.referencedPartitionIds().stream()
+                .filter(id -> !resolver.followsBindings()
+                        || !previousBindings.approvedTableIds().contains(id))
+                .forEach(id -> recordTable(name, identities.getCatalog().getTable(id)));
+    }
+
     /** Ends the former exclusion of each table for whose new name the file has gained a rule or an entry under {@code tables}. */
     void releaseListedTables() {
         formerTables.removeIf(former -> resolver.hasNewName(former.table));
@@ -59,7 +67,7 @@ final class TableExclusions {
                         former.name.line(),
                         "the excluded table \"" + former.name.text() + "\" was renamed to "
                                 + former.table.getDisplayName()
-                                + ", which offices would receive; add an entry for that name under \"tables\", or remove this"
+                                + " or had that partition, which offices would receive; add an entry for that name under \"tables\", or remove this"
                                 + " entry to send it");
             }
             recordTable(former.name, former.table);
@@ -67,7 +75,7 @@ final class TableExclusions {
     }
 
     /** A dump does not preserve object ids, so a restored table is found by its last known name. */
-    private List<SourceTable> listPreviousTables(Name name) {
+    List<SourceTable> listPreviousTables(Name name) {
         Map<Long, String> previous = new HashMap<>();
         resolver.listPreviousBindings(name).forEach(binding -> previous.putAll(binding.excludedTables()));
         return identities.getCatalog().tables().values().stream()

@@ -59,6 +59,28 @@ final class UnfollowedKeys {
         return coveredKeys;
     }
 
+    /**
+     * Returns whether {@code entry} covers {@code declaredKeys}, which are on its columns. It does if they had no foreign key when
+     * the rules first had both, so that no migration changes the meaning of the rules.
+     */
+    boolean bindDeclaredKeys(
+            ReferenceEntry entry, String entryId, List<Reference> declaredKeys, boolean hasForeignKey) {
+        List<BoundTable> bindings = resolver.listPreviousBindings(entry.table());
+        boolean wasCovered = bindings.stream()
+                .anyMatch(binding -> binding.unfollowedKeyNames().contains(entry.formatBindingKey()));
+        boolean wasFollowedBesideEntry = declaredKeys.stream().anyMatch(previous.references()::contains)
+                && (resolver.followsBindings()
+                        || bindings.stream()
+                                .anyMatch(binding -> binding.unfollowedKeys().containsKey(entryId)));
+        boolean isCovered = declaredKeys.isEmpty()
+                ? wasCovered && resolver.followsBindings()
+                : wasCovered || !(hasForeignKey || wasFollowedBesideEntry);
+        if (isCovered) {
+            resolver.getCurrentBinding(entry.table()).unfollowedKeyNames().add(entry.formatBindingKey());
+        }
+        return isCovered;
+    }
+
     private static void addKeys(Map<String, List<Reference>> keysByEntry, String entryId, List<Reference> keys) {
         keys.forEach(key -> keysByEntry.merge(
                 entryId,

@@ -11,6 +11,7 @@ SELECT tree.id, tree.root_id, n.nspname, c.relname,
        c.relkind IN ('v', 'm') AS is_view,
        c.relkind = 'f' AS is_foreign,
        ARRAY(SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = c.oid AND NOT c.relispartition) AS parent_ids,
+       c.relispartition AND c.oid IN (SELECT confrelid FROM pg_constraint WHERE contype = 'f' AND conparentid = 0) AS is_referenced_partition,
        c.relpersistence = 'u' AS unlogged,
        -- Only its own session sees the rows of a temporary child.
        c.relkind = 'r' AND c.oid IN (

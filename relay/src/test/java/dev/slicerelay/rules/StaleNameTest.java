@@ -210,6 +210,75 @@ final class StaleNameTest {
         assertThat(installed.definition().schema().foreignKeys()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {";", "|"})
+    void keyOfReplacedTableStaysUnfollowed(String separator) throws SQLException {
+        runInit(UNFOLLOWED_CARDS);
+        applyMigration(
+                "ALTER TABLE sale RENAME TO sale_old; CREATE TABLE sale (LIKE sale_old INCLUDING ALL)" + separator
+                        + "ALTER TABLE sale ADD old_id int REFERENCES sale_old, ADD FOREIGN KEY (card_id) REFERENCES card");
+        assertThat(rebindAfterRestore().definition().schema().foreignKeys()).hasSize(1);
+
+        runInit(rules);
+        assertThat(getTableNames()).contains("sale_old");
+        assertThat(installed.definition().schema().foreignKeys()).hasSize(1);
+
+        runInit(SALES);
+        assertThat(installed.definition().schema().foreignKeys()).hasSize(3);
+    }
+
+    @Test
+    void keyStaysUnfollowedWhenItsTableReplacesReplicatedOne() throws SQLException {
+        fixture.executeScript(
+                "CREATE TABLE sale_new (LIKE sale INCLUDING ALL, gift_id int REFERENCES card);" + DROP_KEY);
+        rules = UNFOLLOWED_CARDS.replace("sale, columns: [card_id]", "sale_new, columns: [gift_id]");
+        installed = fixture.compileRules(rules);
+        applyMigration(
+                "| DROP TABLE sale; ALTER TABLE sale_new RENAME TO sale | ALTER TABLE sale RENAME gift_id TO other_id");
+
+        assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+    }
+
+    @Test
+    void unfollowedDeclaredReferenceStaysSoWhenItsForeignKeyIsAdded() throws SQLException {
+        fixture.executeScript(DROP_KEY);
+        runInit(UNFOLLOWED_CARDS + "\n- {table: sale, columns: [card_id], parent: card}");
+        applyMigration("ALTER TABLE sale ADD FOREIGN KEY (card_id) REFERENCES card");
+        assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+
+        runInit(rules);
+        assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+    }
+
+    @Test
+    void declaredReferenceOutlastsItsUnfollowedForeignKey() throws SQLException {
+        runInit(UNFOLLOWED_CARDS + "\n- {table: sale, columns: [card_id], parent: card, where: price > 0}");
+        applyMigration(DROP_KEY + "|");
+        assertThat(installed.definition().schema().foreignKeys()).hasSize(1);
+
+        runInit(rules);
+        assertThat(installed.definition().schema().foreignKeys()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exclude: true", "exclude_columns: [cost]", "include_columns: [id]"})
+    void initRefusesToSendExcludedDataOfDetachedPartition(String entry) throws SQLException {
+        fixture.executeScript("""
+                CREATE TABLE item (id int PRIMARY KEY, cost int) PARTITION BY RANGE (id);
+                CREATE TABLE legacy_item (cost int, id int PRIMARY KEY);
+                ALTER TABLE item ATTACH PARTITION legacy_item DEFAULT;
+                ALTER TABLE sale ADD item_id int REFERENCES legacy_item""");
+        runInit(SALES + "tables:\n  item: {" + entry + "}\n");
+        runInit(rules);
+        fixture.executeScript("ALTER TABLE item DETACH PARTITION legacy_item");
+
+        assertThatThrownBy(() -> runInit(rules)).hasMessageContainingAll("legacy_item", "partition");
+        applyMigration("");
+        assertThatThrownBy(() -> runInit(rules)).hasMessageContainingAll("legacy_item", "partition");
+        runInit(rules + "  legacy_item: {include_columns: [id]}");
+        assertThat(getColumnNames("legacy_item")).containsExactly("id");
+    }
+
     @Test
     void initRefusesToSendRenamedExcludedColumnAfterRestoreOrRenameOfItsTable() throws SQLException {
         runInit(SALES + "tables:\n  sale: {exclude_columns: [cost]}");
