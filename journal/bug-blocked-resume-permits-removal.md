@@ -10,5 +10,9 @@
 
 **Test.** `RemovalCountTest.resumeWhileCaptureIsBlockedDoesNotPermitARepeatedRemoval`.
 
-**Open.** The office still lost its rows once in CI, and in 2 of 7 repetitions. In those two the resume stored horizon 5, and in the others 6. The cause is unknown. A wrong guess was that the relay reads the next horizon in one batch with later ones: forcing either order left the result random.
-The test is reported as skipped when the rows are lost, so it no longer guards this fix.
+**A second cause.** The test still failed in 2 of 7 repetitions. Printing the gate's counts showed that the next horizon had no rows either: a relay had taken its
+snapshot before the block, and committed it after the `resume`. A snapshot determines its horizon's number, so only one horizon can be in flight, and the one after it
+follows the command. The gate checks that one too. A trigger in the test delays the horizon, which made it fail without this fix.
+
+**Wrong guesses.** That the relay reads the next horizon in one batch with later ones: forcing either order left the result random. That it resumes the refused transfer because
+no horizon had the pause: the test's transfer is too small to resume. A larger one could, by reading, so `PolicyState` now counts such a resume (`PolicyStateTest`).

@@ -29,7 +29,8 @@ public sealed interface Message {
      * @param acceptedMicros the {@link Welcome#acceptedMicros} of the history that the office's position belongs to, or
      *     {@link #UNKNOWN_ACCEPTANCE}
      * @param relayId the {@link Welcome#relayId} of the only relay that may accept the session, or {@link #ANY_RELAY}
-     * @param acceptsComparedKeys whether the office knows {@link ComparedKeys}. On the wire it is absent if false.
+     * @param acceptsComparedKeys whether the office knows {@link ComparedKeys} and {@link RemovalLimits}. On the wire it is
+     *     absent if false.
      */
     record Hello(
             String officeId,
@@ -210,6 +211,12 @@ public sealed interface Message {
             this(to, false);
         }
     }
+
+    /** Precedes the Commit of a delivery that exceeds one of {@code limits} if the office lacks or refuses enough rows. */
+    record RemovalLimits(List<TableLimit> limits) implements Message {}
+
+    /** Replaces {@link Ack} if the delivery was rolled back, because it removed {@code removedCount} of {@code rowCount} rows. */
+    record RemovalRefused(int table, long removedCount, long rowCount) implements Message {}
 
     /** Confirms that a delivery is durable. An office that fails to apply one closes the connection instead. */
     record Ack(OfficeReport report) implements Message {}

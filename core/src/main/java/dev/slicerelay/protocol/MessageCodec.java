@@ -27,6 +27,8 @@ import dev.slicerelay.protocol.Message.NewSchema;
 import dev.slicerelay.protocol.Message.NewToken;
 import dev.slicerelay.protocol.Message.Probe;
 import dev.slicerelay.protocol.Message.Rejection;
+import dev.slicerelay.protocol.Message.RemovalLimits;
+import dev.slicerelay.protocol.Message.RemovalRefused;
 import dev.slicerelay.protocol.Message.RetryParked;
 import dev.slicerelay.protocol.Message.Status;
 import dev.slicerelay.protocol.Message.Welcome;
@@ -90,6 +92,8 @@ public final class MessageCodec {
             case ComparisonPage m -> writeFields(output, 17, m.comparisonId(), m.data(), m.last());
             case EndComparison m -> writeFields(output, 18, m.comparisonId());
             case ComparedKeys m -> writeFields(output, 23, m.comparisons());
+            case RemovalLimits m -> writeFields(output, 24, m.limits());
+            case RemovalRefused m -> writeFields(output, 25, m.table(), m.removedCount(), m.rowCount());
             case FreshnessCheck m -> writeFields(output, 20, m.sentMillis());
             case NewSchema m -> writeFields(output, 19, SchemaCodec.encodeSchema(m.schema()));
         }
@@ -183,8 +187,14 @@ public final class MessageCodec {
             case 21 -> new ChunkPrefix(readCount(input), readCount(input), input.readString());
             case 22 -> new ChunkContinuation();
             case 23 -> new ComparedKeys(KeyComparisons.readEntries(input));
+            case 24 -> new RemovalLimits(input.readList(() -> readLimit(input)));
+            case 25 -> new RemovalRefused(readCount(input), input.readVarint(), input.readVarint());
             default -> throw new MalformedDataException("unknown message type " + type);
         };
+    }
+
+    private static TableLimit readLimit(ByteReader input) {
+        return new TableLimit(readCount(input), Double.longBitsToDouble(input.readVarint()));
     }
 
     private static byte[] prependLength(byte[] bytes, int followingLength) {
@@ -254,6 +264,8 @@ public final class MessageCodec {
                             value.error(),
                             value.warnings());
                 case KeyComparisons value -> value.writeEntries(output);
+                case TableLimit value ->
+                    writeFields(output, value.table(), Double.doubleToRawLongBits(value.maxPercent()));
                 case Warning value -> writeFields(output, value.kind(), value.text());
                 case ExceptionEntry value ->
                     writeFields(

@@ -180,6 +180,8 @@ class CodecTest {
                 new Message.ChunkPrefix(Integer.MAX_VALUE, random.nextInt(Integer.MAX_VALUE), "digest"),
                 new Message.ChunkContinuation(),
                 new Message.ComparedKeys(KeyComparisons.NONE),
+                new Message.RemovalLimits(List.of(new TableLimit(3, 12.5), new TableLimit(0, 0))),
+                new Message.RemovalRefused(3, 80, 100),
                 new Message.Commit(position),
                 new Message.Commit(position, true),
                 new Message.Ack(report),

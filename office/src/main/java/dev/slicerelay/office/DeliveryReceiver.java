@@ -10,7 +10,9 @@ import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.PartialChunk;
+import dev.slicerelay.protocol.TableLimit;
 import java.time.Instant;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -90,7 +92,7 @@ final class DeliveryReceiver {
     }
 
     void beginDelivery(Message.Begin begin, Schema schema) {
-        cancelStreaming();
+        setRemovalLimits(List.of());
         if (begin.firstChunkIndex() == 0) {
             spool.clear();
             spool.checkUsableSpace(begin.expectedRowCount());
@@ -104,6 +106,12 @@ final class DeliveryReceiver {
         }
         hasPartialChunk = false;
         reception = new Reception(begin, schema, environment.monotonicMillis().getAsLong(), spool.getRowCount());
+    }
+
+    /** Cancels a {@link StreamingApply}, whose transaction has not counted the rows. */
+    void setRemovalLimits(List<TableLimit> limits) {
+        cancelStreaming();
+        database.setRemovalLimits(limits);
     }
 
     void receiveChunk(Message.Chunk chunk) {

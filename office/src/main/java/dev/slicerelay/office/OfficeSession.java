@@ -11,6 +11,7 @@ import dev.slicerelay.office.ConnectionState.Welcomed;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.RemovalRefusedException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.SchemaCodec;
@@ -258,6 +259,8 @@ public final class OfficeSession implements AutoCloseable {
             case Message.Chunk chunk
             when receiver.isReceiving()
                     && chunk.table() < requireWelcomed().schema().tables().size() -> receiver.receiveChunk(chunk);
+            case Message.RemovalLimits removal
+            when receiver.isReceiving() -> receiver.setRemovalLimits(removal.limits());
             case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit);
             case Message.FreshnessCheck(long sentMillis)
             when !receiver.isReceiving() -> {
@@ -319,6 +322,11 @@ public final class OfficeSession implements AutoCloseable {
         AppliedDelivery delivery;
         try {
             delivery = receiver.commitDelivery(commit.to());
+        } catch (RemovalRefusedException e) {
+            receiver.discardTransfer();
+            error = "";
+            requireWelcomed().link().send(e.getRefusal());
+            return;
         } catch (OfficeDatabaseException e) {
             if (!commit.to().equals(report.position())) {
                 doubtfulCommit = new DoubtfulCommit(commit, receiver.describeDelivery(commit.to()));

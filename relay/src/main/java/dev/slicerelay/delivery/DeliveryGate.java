@@ -10,11 +10,13 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.TableLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
@@ -39,13 +41,17 @@ final class DeliveryGate {
     /** The target of the last transfer whose removals were checked. A worker sets it. */
     private volatile Position checkedTarget = Position.NONE;
 
-    /** The net number of rows that a transfer removes from a table with a limit. {@code table} is -1 for a removed table. {@code orphanCount} of these rows stay in the slice. */
-    private record Removal(int table, String tableName, long rowCount, long orphanCount, double maxPercent) {
-        /** Returns how many rows must remain after a removal of {@code removedCount}. */
-        long computeMinRemainingCount(long removedCount) {
-            // A maxPercent of 0 gives infinity, to which callers add orphanCount.
-            return Math.min(
-                    (long) Math.ceil(removedCount * (100 - maxPercent) / maxPercent), Long.MAX_VALUE - orphanCount);
+    private volatile List<TableLimit> officeLimits = List.of();
+
+    /**
+     * The net number of rows that a transfer removes from a table with a limit. {@code orphanCount} of these rows stay in the slice.
+     *
+     * @param limit its table is -1 for a removed table
+     * @param insertCount the inserts that {@code rowCount} is net of
+     */
+    private record Removal(TableLimit limit, String tableName, long rowCount, long orphanCount, long insertCount) {
+        int table() {
+            return limit.table();
         }
     }
 
@@ -138,24 +144,82 @@ final class DeliveryGate {
 
     /** Pauses the office if {@code transfer} exceeds a limit. It counts the remaining rows, so a worker calls it. */
     void checkRemovals(Transfer transfer, SessionSchema schema) {
+        List<TableLimit> limits = new ArrayList<>();
         for (Removal removal : listRemovals(transfer, countNewOrphans(transfer, schema))) {
-            long minRemainingCount = removal.computeMinRemainingCount(removal.rowCount()) + removal.orphanCount();
-            long remainingCount =
-                    removal.table() < 0 ? 0 : countRemainingRows(transfer, removal.table(), minRemainingCount);
-            if (remainingCount < minRemainingCount && !isPermitted(transfer, removal, remainingCount)) {
-                removalRefused = true;
-                observer.onRemovalRefused(
-                        officeId,
-                        transfer.getFrom(),
-                        transfer.getTarget(),
-                        "a delivery would remove " + removal.rowCount() + " of "
-                                + (removal.rowCount() + remainingCount - removal.orphanCount())
-                                + " rows from table " + removal.tableName()
-                                + ", which exceeds its max_removal_percent");
+            if (removal.rowCount() > 0 && refuseIfExceeded(transfer, removal)) {
                 break;
             }
+            if (removal.table() >= 0 && needsOfficeCheck(transfer, removal)) {
+                limits.add(removal.limit());
+            }
         }
+        officeLimits = List.copyOf(limits);
         checkedTarget = transfer.getTarget();
+    }
+
+    /** Returns, once, the limits that the last {@link #checkRemovals} left to the office. */
+    List<TableLimit> pollOfficeLimits() {
+        List<TableLimit> limits = officeLimits;
+        officeLimits = List.of();
+        return limits;
+    }
+
+    /** Pauses the office, because {@code transfer} removes {@code removedCount} of {@code rowCount} rows. */
+    void refuseRemoval(Transfer transfer, String tableName, long removedCount, long rowCount) {
+        removalRefused = true;
+        observer.onRemovalRefused(
+                officeId,
+                transfer.getFrom(),
+                transfer.getTarget(),
+                "a delivery would remove " + removedCount + " of " + rowCount + " rows from table " + tableName
+                        + ", which exceeds its max_removal_percent");
+    }
+
+    private boolean refuseIfExceeded(Transfer transfer, Removal removal) {
+        long minRemainingCount = computeMinSliceCount(removal, removal.rowCount(), 0);
+        long remainingCount =
+                removal.table() < 0 ? 0 : countRemainingRows(transfer, removal.table(), minRemainingCount);
+        if (remainingCount < minRemainingCount && !isPermitted(transfer, removal, remainingCount)) {
+            refuseRemoval(
+                    transfer,
+                    removal.tableName(),
+                    removal.rowCount(),
+                    removal.rowCount() + remainingCount - removal.orphanCount());
+        }
+        return removalRefused;
+    }
+
+    /** Returns how many rows the slice needs after a removal of {@code removedCount}, if the office lacks {@code absentCount} besides the orphans. */
+    private static long computeMinSliceCount(Removal removal, long removedCount, long absentCount) {
+        long addend = removal.orphanCount() + absentCount;
+        return Math.min(removal.limit().computeMinRemainingCount(removedCount), Long.MAX_VALUE - addend) + addend;
+    }
+
+    /** Returns whether {@code removal} would exceed its limit if the office refused every insert, and had all its exceptions in that table. */
+    private boolean needsOfficeCheck(Transfer transfer, Removal removal) {
+        OfficeReport report = latestReport.get();
+        long absentCount = removal.insertCount() + report.parkedCount() + report.heldCount();
+        if (absentCount == 0) {
+            return false;
+        }
+        long minRemainingCount = computeMinSliceCount(removal, removal.rowCount() + removal.insertCount(), absentCount);
+        return countRemainingRows(transfer, removal.table(), minRemainingCount) < minRemainingCount
+                && !areDeletesPermitted(transfer, removal.limit());
+    }
+
+    /** Returns whether a {@code resume} covers the deletes of {@code transfer}, because those that followed it are within {@code limit}. */
+    private boolean areDeletesPermitted(Transfer transfer, TableLimit limit) {
+        if (!isExempt(transfer.getFrom())) {
+            return false;
+        }
+        long resumeHorizon = policyState.get().policy().getPause(officeId).resumeHorizon();
+        try (SliceView head = transfer.getLedger().openView(officeId)) {
+            return transfer.getTarget().horizon() <= resumeHorizon
+                    || countChanges(transfer.getLedger(), head, limit.table(), resumeHorizon)
+                            .filter(changes -> head.countRows(limit.table(), Long.MAX_VALUE) - changes.insertCount
+                                    >= limit.computeMinRemainingCount(changes.deleteCount))
+                            .isPresent();
+        }
     }
 
     /** Returns whether a {@code resume} covers {@code removal}, because the part of it that followed the resume is within the limit. */
@@ -164,16 +228,19 @@ final class DeliveryGate {
             return false;
         }
         long resumeHorizon = policyState.get().policy().getPause(officeId).resumeHorizon();
-        if (transfer.getTarget().horizon() <= resumeHorizon) {
+        long targetHorizon = transfer.getTarget().horizon();
+        if (targetHorizon <= resumeHorizon) {
             return true;
         }
-        // A resume while capture is blocked lies between resumeHorizon and the next horizon.
+        // A resume while capture is blocked follows resumeHorizon. It also follows the next horizon, if a relay had
+        // taken that one's snapshot and had yet to commit it.
         return removal.table() >= 0
-                && LongStream.of(resumeHorizon, resumeHorizon + 1)
+                && LongStream.rangeClosed(resumeHorizon, Math.min(resumeHorizon + 2, targetHorizon))
                         .allMatch(horizon -> countRows(transfer, removal.table(), horizon, Long.MAX_VALUE).stream()
                                 .anyMatch(resumedCount -> resumedCount <= remainingCount
                                         || remainingCount
-                                                >= removal.computeMinRemainingCount(resumedCount - remainingCount)));
+                                                >= removal.limit()
+                                                        .computeMinRemainingCount(resumedCount - remainingCount)));
     }
 
     /** Counts the rows of {@code table} at the target of {@code transfer}, or else at the head. */
@@ -194,15 +261,23 @@ final class DeliveryGate {
             if (recent != null) {
                 return OptionalLong.of(view.countRows(table, maxRowCount));
             }
-            BitSet otherTables = new BitSet();
-            otherTables.set(0, view.getSchema().tables().size());
-            otherTables.clear(table);
-            GainCounter gains = new GainCounter();
-            return !ledger.findTablesToCompare(new Position(0, horizon, 0)).get(table)
-                            && ledger.writeCatchUp(view, horizon, otherTables, List.of(), gains)
-                    ? OptionalLong.of(view.countRows(table, Long.MAX_VALUE) - gains.netRowCount)
-                    : OptionalLong.empty();
+            return countChanges(ledger, view, table, horizon).stream()
+                    .mapToLong(changes ->
+                            view.countRows(table, Long.MAX_VALUE) - changes.insertCount + changes.deleteCount)
+                    .findAny();
         }
+    }
+
+    /** Counts the changes of {@code table} from {@code horizon} to {@code view}, if the ledger can. */
+    private static Optional<ChangeCounter> countChanges(Ledger ledger, SliceView view, int table, long horizon) {
+        BitSet otherTables = new BitSet();
+        otherTables.set(0, view.getSchema().tables().size());
+        otherTables.clear(table);
+        ChangeCounter changes = new ChangeCounter();
+        return !ledger.findTablesToCompare(new Position(0, horizon, 0)).get(table)
+                        && ledger.writeCatchUp(view, horizon, otherTables, List.of(), changes)
+                ? Optional.of(changes)
+                : Optional.empty();
     }
 
     private Map<Long, Double> getLimits() {
@@ -253,11 +328,11 @@ final class DeliveryGate {
             if (limit != null) {
                 long orphanCount = orphanCounts.applyAsLong(index);
                 removals.add(new Removal(
-                        index,
+                        new TableLimit(index, limit),
                         table.getDisplayName(),
                         transfer.countNetRemovals(index) + orphanCount,
                         orphanCount,
-                        limit));
+                        transfer.countInserts(index)));
             }
         }
         for (DiscardedRows discarded : transfer.getDiscardedRows()) {
@@ -265,10 +340,10 @@ final class DeliveryGate {
             if (limit != null
                     && findTable(schema, discarded.tableId()) < 0
                     && !permitsTableRemoval(transfer.getFrom(), discarded.tableId())) {
-                removals.add(new Removal(-1, discarded.tableName(), discarded.rowCount(), 0, limit));
+                removals.add(new Removal(new TableLimit(-1, limit), discarded.tableName(), discarded.rowCount(), 0, 0));
             }
         }
-        removals.removeIf(removal -> removal.rowCount() <= 0);
+        removals.removeIf(removal -> removal.rowCount() + removal.insertCount() <= 0);
         return removals;
     }
 
@@ -276,13 +351,14 @@ final class DeliveryGate {
         return schema.tables().stream().map(Table::id).toList().indexOf(tableId);
     }
 
-    /** Counts the inserts minus the deletes of a difference. */
-    private static final class GainCounter implements DifferenceSink {
-        private long netRowCount;
+    /** Counts the inserts and the deletes of a difference. */
+    private static final class ChangeCounter implements DifferenceSink {
+        private long insertCount;
+        private long deleteCount;
 
         @Override
         public void insertRow(int table, int row, long address) {
-            netRowCount++;
+            insertCount++;
         }
 
         @Override
@@ -290,7 +366,7 @@ final class DeliveryGate {
 
         @Override
         public void deleteKey(int table, byte[] key) {
-            netRowCount--;
+            deleteCount++;
         }
     }
 }

@@ -62,6 +62,7 @@ final class DeliveryLoop {
     private final Predicate<Ledger> sliceWithheld;
 
     private final DeliveryGate gate;
+    private final GateMessages gateMessages;
     private final DeliveryPacer pacer;
     private final Auditor auditor;
 
@@ -140,6 +141,7 @@ final class DeliveryLoop {
         planner = plannerFactory.apply(ledger);
         this.sliceWithheld = sliceWithheld;
         this.gate = gate;
+        gateMessages = new GateMessages(gate, link);
         this.pacer = pacer;
         this.auditor = auditor;
         this.schema = schema;
@@ -160,6 +162,7 @@ final class DeliveryLoop {
         slot = officeSlot;
         omissionStartNanos = runtime.getNanos() + (hello.report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
         positionUsable = isPositionUsable;
+        gateMessages.setAcceptsLimits(hello.acceptsComparedKeys());
         keySender.setAccepted(hello.acceptsComparedKeys());
         keySender.sendChanges(link, schema, ledger.getKeyComparisons());
         awaitWork(inheritedWork, true, work -> {
@@ -294,6 +297,10 @@ final class DeliveryLoop {
         transfer.close();
         enterState(new Idle());
         poll();
+    }
+
+    void onRemovalRefused(Message.RemovalRefused refusal) {
+        gateMessages.onRemovalRefused(state, refusal);
     }
 
     void onComparisonPage(Message.ComparisonPage page) {
@@ -438,7 +445,7 @@ final class DeliveryLoop {
     }
 
     private void beginTransfer(Transfer transfer, int spooledChunkCount) {
-        if (closeLinkIfPaused(transfer)) {
+        if (gateMessages.closeLinkIfPaused(transfer)) {
             return;
         }
         if (transfer.getSlot() == Slices.NOT_FOUND && !isAbsenceCommitted && auditor.isAuditing()) {
@@ -472,23 +479,13 @@ final class DeliveryLoop {
                 options.turnBytes());
     }
 
-    /** The protocol cannot cancel a delivery, so the session ends and the office's next one stays idle or reaches the resume. */
-    private boolean closeLinkIfPaused(Transfer transfer) {
-        boolean paused = !gate.admitTransfer(transfer);
-        if (paused) {
-            link.send(new Message.Rejection(
-                    Message.Rejection.Reason.UNAVAILABLE, "deliveries to the office were paused"));
-            link.close();
-        }
-        return paused;
-    }
-
     private void continueTransfer(Transfer transfer) {
-        if (closeLinkIfPaused(transfer)) {
+        if (gateMessages.closeLinkIfPaused(transfer)) {
             return;
         }
         TransferThrottle currentThrottle = requireNonNull(throttle);
         sentRowCount = transfer.getSentRowCount();
+        gateMessages.sendLimits();
         if (gate.needsRemovalCheck(transfer, schema)) {
             SessionSchema checkedSchema = schema;
             runTransferStep(chooseLiveExecutor(expectedRowCount), transfer, () -> {

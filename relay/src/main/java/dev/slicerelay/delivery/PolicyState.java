@@ -76,8 +76,11 @@ record PolicyState(
                 withheldRanges);
     }
 
+    /** A removal precedes its pause, so that counts even if no horizon has it. */
     private boolean isResumedBy(DeliveryPolicy next, String officeId) {
-        return policy.getPause(officeId).paused() && !next.getPause(officeId).paused();
+        DeliveryPolicy.OfficePause pause = policy.getPause(officeId);
+        DeliveryPolicy.OfficePause nextPause = next.getPause(officeId);
+        return !nextPause.paused() && (pause.paused() || pause.resumeHorizon() != nextPause.resumeHorizon());
     }
 
     /** Returns 0 for an office that has not been resumed. */

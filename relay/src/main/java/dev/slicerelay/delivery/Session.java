@@ -183,6 +183,8 @@ final class Session implements Link.Listener {
                 report = ack.report();
                 serving.loop().onAck(report);
             }
+            case Message.RemovalRefused refusal
+            when state instanceof Serving serving -> serving.loop().onRemovalRefused(refusal);
             case Message.ComparisonPage page
             when state instanceof Serving serving -> serving.loop().onComparisonPage(page);
             case Message.FreshnessCheck check

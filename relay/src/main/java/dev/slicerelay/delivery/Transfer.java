@@ -7,6 +7,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.PartialChunk;
 import dev.slicerelay.store.memory.ParallelTasks;
 import java.util.ArrayList;
@@ -110,6 +111,13 @@ final class Transfer implements AutoCloseable {
                         .filter(discarded -> discarded.tableId() == tableId)
                         .mapToLong(DiscardedRows::rowCount)
                         .sum();
+    }
+
+    long countInserts(int table) {
+        return plans.stream()
+                        .mapToLong(plan -> plan.countRows(table, Operation.INSERT))
+                        .sum()
+                - filter.countOmittedInserts(table);
     }
 
     List<DiscardedRows> getDiscardedRows() {

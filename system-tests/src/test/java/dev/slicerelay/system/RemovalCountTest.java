@@ -1,15 +1,17 @@
 package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.testkit.DatabaseKind;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The row counts with which a relay evaluates {@code max_removal_percent}. */
 final class RemovalCountTest {
@@ -52,44 +54,111 @@ final class RemovalCountTest {
         assertThat(cluster.runHelperCommand("status").stdout()).contains("100 of 100 rows");
     }
 
-    @Test
-    void resumeWhileCaptureIsBlockedDoesNotPermitARepeatedRemoval() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resumeWhileCaptureIsBlockedDoesNotPermitARepeatedRemoval(boolean isHorizonDelayed) {
         fixture.allowWarning("a restore has begun");
         OfficeProcess office = startCluster(50);
+        // The first horizon that has the pause commits only after nextval, which is not transactional.
+        fixture.commitSql("""
+                CREATE SEQUENCE release_signal;
+                CREATE FUNCTION delay_horizon() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+                    WHILE EXISTS (SELECT FROM slicerelay.office_pause, public.release_signal WHERE paused AND NOT is_called)
+                    LOOP PERFORM pg_sleep(0.05); END LOOP;
+                    RETURN NEW; END';
+                CREATE TRIGGER delay_horizon BEFORE INSERT ON slicerelay.horizon
+                    FOR EACH ROW EXECUTE FUNCTION delay_horizon()""");
         fixture.commitSql("CREATE TABLE backup AS TABLE price; DELETE FROM price");
-        assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        awaitSourceRow("pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'");
+        if (!isHorizonDelayed) {
+            fixture.getSource().queryLong("SELECT nextval('release_signal')");
+            assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        }
         office.stop();
         fixture.commitSql("ALTER POLICY restore_marker ON slicerelay.preparation RENAME TO hidden;"
                 + " ALTER TABLE price ALTER branch_id SET STATISTICS 5; INSERT INTO price TABLE backup");
         cluster.runHelperCommand("resume", "--all").requireSuccess();
+        fixture.getSource().queryLong("SELECT nextval('release_signal')");
         fixture.commitSql("ALTER POLICY hidden ON slicerelay.preparation RENAME TO restore_marker");
         cluster.waitForOffices(List.of(cluster.startOffice("2", DatabaseKind.SQLITE)));
 
         fixture.commitSql("DELETE FROM price");
         office.start();
 
-        long priceCount = countPricesAfterWait(office);
-        assumeTrue(priceCount != 0, "intermittent known issue: `resume` can permit a repeated removal");
-        assertThat(priceCount).isEqualTo(100);
+        assertThat(countPricesAfterWait(office)).isEqualTo(100);
         assertThat(cluster.runHelperCommand("status").stdout()).contains("100 of 100 rows");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void refusedReplacementsPauseTheOfficeUntilResume(DatabaseKind kind) {
+        OfficeProcess office = startRefusingOffice(kind);
+
+        fixture.commitSql("UPDATE price SET id = id + 1000");
+
+        assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("100 of 100 rows");
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        cluster.waitForOffices(List.of(office));
+        assertThat(countPricesAfterWait(office)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusedReplacementsRollBackTheirMigration(DatabaseKind kind) {
+        OfficeProcess office = startRefusingOffice(kind);
+        office.stop();
+        fixture.commitSql(
+                "ALTER TABLE price RENAME base_unit_id TO pack_id; UPDATE price SET id = id + 1000 WHERE id > 20");
+        cluster.waitForOffices(List.of(cluster.startOffice("2", DatabaseKind.SQLITE)));
+
+        office.start();
+
+        assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        assertThat(office.getDatabase().queryLong("SELECT count(base_unit_id) FROM price"))
+                .isEqualTo(100);
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("80 of 100 rows");
+        fixture.commitSql("UPDATE price SET id = id - 1000 WHERE id > 20");
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        cluster.waitForOffices(List.of(office));
+        assertThat(office.getDatabase().queryLong("SELECT count(pack_id) FROM price"))
+                .isEqualTo(100);
+    }
+
     @Test
-    void limitCountsRefusedInsertsAsRows() {
+    void limitAppliesToTheRowsThatTheOfficeHasAccepted() {
+        OfficeProcess office = startRefusingOffice(DatabaseKind.SQLITE);
+        fixture.commitSql("UPDATE price SET id = id + CASE WHEN id > 50 THEN 1000 ELSE 100 END");
+        assertThat(countPricesAfterWait(office)).isEqualTo(50);
+
+        fixture.commitSql("DELETE FROM price WHERE id <= 126");
+
+        assertThat(countPricesAfterWait(office)).isEqualTo(50);
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("26 of 50 rows");
+    }
+
+    /** Starts an office that refuses each price with an id above 1000. */
+    private OfficeProcess startRefusingOffice(DatabaseKind kind) {
         fixture.allowWarning("[Pp]arked");
-        OfficeProcess office = startCluster(50);
+        OfficeProcess office = startCluster(50, kind);
         office.getDatabase()
-                .execute("CREATE TRIGGER refuse BEFORE INSERT ON price BEGIN SELECT raise(ABORT, 'refused'); END");
+                .execute(
+                        kind == DatabaseKind.SQLITE
+                                ? "CREATE TRIGGER refuse BEFORE INSERT ON price WHEN new.id > 1000 BEGIN SELECT raise(ABORT, 'refused'); END"
+                                : "ALTER TABLE price ADD CHECK (id <= 1000)");
+        return office;
+    }
 
-        fixture.commitSql("UPDATE price SET id = id + 100");
-
-        long priceCount = countPricesAfterWait(office);
-        KnownIssue.expectFailure(
-                "Refused replacements bypass `max_removal_percent`",
-                () -> assertThat(priceCount).isEqualTo(100));
+    private void awaitSourceRow(String fromClause) {
+        await().atMost(ClusterFixture.TIMEOUT)
+                .until(() -> fixture.getSource().queryLong("SELECT count(*) FROM " + fromClause) > 0);
     }
 
     private OfficeProcess startCluster(int maxPercent) {
+        return startCluster(maxPercent, DatabaseKind.SQLITE);
+    }
+
+    private OfficeProcess startCluster(int maxPercent, DatabaseKind kind) {
         fixture.commitSql("""
                 CREATE TABLE branch (id int PRIMARY KEY);
                 CREATE TABLE unit (id int PRIMARY KEY);
@@ -100,7 +169,7 @@ final class RemovalCountTest {
         fixture.installRules("{offices: branch, rules: [{table: price, office_column: branch_id}],"
                 + " tables: {price: {max_removal_percent: " + maxPercent + "}}}");
         cluster.startRelay();
-        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        OfficeProcess office = cluster.startOffice("1", kind);
         fixture.awaitExactSlices();
         return office;
     }

@@ -8,6 +8,7 @@ import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.RowSource;
+import dev.slicerelay.protocol.TableLimit;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ public interface OfficeDatabase extends AutoCloseable {
 
     /** Sets the relay's comparisons, by which later migrations keep local data with rows that the office cannot identify. */
     default void setKeyComparisons(KeyComparisons comparisons) {}
+
+    /** Sets the limits beyond which {@link #applyDelivery} throws {@link RemovalRefusedException}. */
+    default void setRemovalLimits(List<TableLimit> limits) {}
 
     /**
      * Retries some of the parked, held and retained rows in one transaction. Returns true if the pass over all of them

@@ -73,9 +73,13 @@ public final class Plan implements AutoCloseable {
 
     /** Returns the number of deletes minus the number of inserts in {@code table}. */
     public long countNetRemovals(int table) {
+        return countRows(table, Operation.DELETE) - countRows(table, Operation.INSERT);
+    }
+
+    public long countRows(int table, Operation operation) {
         return groups.stream()
-                .filter(group -> group.table() == table && group.operation() != Operation.UPDATE)
-                .mapToLong(group -> group.operation() == Operation.DELETE ? group.rowCount() : -group.rowCount())
+                .filter(group -> group.table() == table && group.operation() == operation)
+                .mapToLong(StoredGroup::rowCount)
                 .sum();
     }
 

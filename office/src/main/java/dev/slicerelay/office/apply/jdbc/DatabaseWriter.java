@@ -8,6 +8,7 @@ import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.RemovalRefusedException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
@@ -27,6 +28,7 @@ import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import dev.slicerelay.office.apply.strategy.StrategySelector;
 import dev.slicerelay.office.apply.strategy.StrategySelector.SchemaChange;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.TableLimit;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,6 +66,7 @@ final class DatabaseWriter implements AutoCloseable {
     private StoredState state;
     private @Nullable Schema storedSchema;
     private LocalState local;
+    private List<TableLimit> removalLimits = List.of();
     private boolean usable = true;
     private boolean mayBeDamaged;
     private boolean mayHaveChildIndexes = true;
@@ -210,6 +213,10 @@ final class DatabaseWriter implements AutoCloseable {
         executor.setKeyComparisons(comparisons);
     }
 
+    void setRemovalLimits(List<TableLimit> limits) {
+        removalLimits = limits;
+    }
+
     void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount)
             throws SQLException {
         checkStorage();
@@ -322,6 +329,11 @@ final class DatabaseWriter implements AutoCloseable {
             mergeReporter.reportSchemaChange(rowCount);
             return false;
         }
+        // A merge refuses no row, so the relay's counts hold for it unless earlier rows are missing.
+        if (removalLimits.stream()
+                .anyMatch(limit -> local.pending().listTables().contains(limit.table()))) {
+            return false;
+        }
         boolean isFirstLoad = schemaChange == SchemaChange.FIRST_SCHEMA;
         long startNanos = System.nanoTime();
         MergeRequest request = new MergeRequest(
@@ -426,11 +438,13 @@ final class DatabaseWriter implements AutoCloseable {
                             .guardMigration(work.previous().schema().tables());
                 }
                 assumesSameCatalog = executor.assumesSameCatalog(attempt);
+                RemovalCheck removalCheck = new RemovalCheck(
+                        dialect, storedSchema, work.schema(), work.isDelivery() ? removalLimits : List.of());
                 SqlAction attachChildren = dialect.detachInheritanceChildren(listChangedTables(work));
                 Optional<WorkExecutor.Result> result = executor.executeWork(work, attempt, storedSchema);
                 attachChildren.run();
                 if (result.isPresent()) {
-                    commitWork(work, result.get());
+                    commitWork(work, result.get(), removalCheck);
                     committed = true;
                 }
                 return;
@@ -489,9 +503,14 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     /** Commits, and closes the pending changes that a migration has replaced, or has created in vain. */
-    private void commitWork(TransactionWork work, WorkExecutor.Result result) throws SQLException {
+    private void commitWork(TransactionWork work, WorkExecutor.Result result, RemovalCheck removalCheck)
+            throws SQLException {
         try {
+            removalCheck.checkRemovals();
             commitState(work, result);
+        } catch (RemovalRefusedException e) {
+            executor.invalidateBinding();
+            throw e;
         } finally {
             for (LocalState candidate : List.of(work.previous(), result.state())) {
                 if (candidate.pending() != local.pending()) {

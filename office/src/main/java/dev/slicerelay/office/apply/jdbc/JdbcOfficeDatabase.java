@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.TableLimit;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private String deliveryError = "";
 
     private volatile KeyComparisons keyComparisons = KeyComparisons.NONE;
+    private List<TableLimit> removalLimits = List.of();
     private boolean closed;
     private boolean requiresEmptyTables;
     /** Whether the database must stay unchanged until its tables are checked against a schema. */
@@ -108,6 +110,11 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public void setRemovalLimits(List<TableLimit> limits) {
+        removalLimits = limits;
+    }
+
+    @Override
     public void applyDelivery(
             Schema schema,
             Position from,
@@ -121,6 +128,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     throw new OfficeDatabaseException(
                             "the delivery starts at " + from + ", but the office is at " + current.getPosition());
                 }
+                current.setRemovalLimits(removalLimits);
                 Schema stored = current.getSchema();
                 boolean isMigration = stored != null && !stored.equals(schema);
                 if (isMigration) {
