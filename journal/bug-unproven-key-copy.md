@@ -12,7 +12,8 @@ held, and exchanged two rows that had left it. When those returned, each got the
 | The old column survives | A copy, unless it differs in a row whose old or new value was a key before |
 | The stored rows had both columns, equal in all | A copy |
 | A stored row has another row's key in the new column, or its other values have moved | Renumbered |
-| None of these, as when one transaction fills a true copy and drops the original | Unknown |
+| Change records have both columns | [What they show](bug-copy-taken-for-renumbering.md) |
+| None of these, as when a rewrite fills a true copy and its transaction drops the original | Unknown |
 
 The store keeps the results, and ComparedKeys sends them to an office that migrates. Saved values follow only a proven copy, and otherwise stay saved with
 a warning. A proven copy also pairs the rows that no value identifies. After a renumbering the office assumes nothing.
@@ -30,7 +31,7 @@ Rejected:
 no result, so the saved values of absent rows then stay saved even under a true copy.
 
 **What stays.** With an unknown result, a retained or indistinguishable row keeps its key value and children. That is wrong if one transaction renumbers only
-rows that are identical or that it also edits. Only the journal's records of that transaction have both keys, in a layout that no catalog state describes, and
-a rewrite leaves none.
+rows that are identical or that it also edits. The journal's records now decide that. A rewrite leaves none, and a rebuilt relay has neither records nor old rows,
+so no node has the information any more.
 
 **Tests.** `KeyRenumberingTest`, `KeyChangeTest.savedValuesDoNotFollowAKeyThatNoRelayHasCompared` and `foreignKeyStaysIfTheRelayHasFoundARenumberedRow`.

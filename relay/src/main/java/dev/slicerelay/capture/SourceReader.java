@@ -1,10 +1,12 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -16,6 +18,11 @@ public interface SourceReader {
     @FunctionalInterface
     interface Changes {
         void emitChanges(ChangeSink sink) throws IOException;
+
+        /** Returns what the batch's records show about the keys that it replaces. */
+        default List<KeyWrites> listKeyWrites() {
+            return List.of();
+        }
     }
 
     @FunctionalInterface

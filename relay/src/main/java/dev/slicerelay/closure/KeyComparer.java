@@ -3,6 +3,7 @@ package dev.slicerelay.closure;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
@@ -18,13 +19,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a table's new key is a copy of its previous one, from the rows under both. Only rows that have both keys prove a
- * copy. Without those, a row whose other values have moved to another key disproves it.
+ * Decides whether a table's new key is a copy of its previous one, from the rows under both. Only rows or change records that have
+ * both keys prove a copy. Without those, a row whose other values have moved to another key disproves it.
  */
 final class KeyComparer {
     private static final int ROWS_PER_TASK = 1 << 14;
@@ -52,7 +55,8 @@ final class KeyComparer {
     }
 
     /** Returns {@code known} with the result for one table. No thread may write meanwhile. */
-    static KeyComparisons compareKeys(KeyComparisons known, StoredTable previous, StoredTable next) {
+    static KeyComparisons compareKeys(
+            KeyComparisons known, StoredTable previous, StoredTable next, List<KeyWrites> keyWrites) {
         List<Column> key = next.table.getColumns(next.table.keyColumns());
         List<Column> originals = findOriginals(previous.table, key);
         int[] replaced = IntStream.range(0, originals.size())
@@ -65,7 +69,15 @@ final class KeyComparer {
                 || next.index.getRowCount() == 0) {
             return known;
         }
-        Optional<Boolean> isCopy = new KeyComparer(previous, next, originals).testCopy();
+        List<KeyWrites> writes = keyWrites.stream()
+                .filter(pair -> pair.tableId() == next.table.id()
+                        && IntStream.of(replaced)
+                                .anyMatch(index -> pair.previousColumnId()
+                                                == originals.get(index).id()
+                                        && pair.columnId() == key.get(index).id()))
+                .toList();
+        Optional<Boolean> isCopy = new KeyComparer(previous, next, originals)
+                .testCopy(writes.size() == replaced.length ? writes : List.of());
         KeyComparisons result = known;
         for (int index : replaced) {
             if (isCopy.isPresent()) {
@@ -114,8 +126,8 @@ final class KeyComparer {
         return indexes;
     }
 
-    /** Returns nothing if the rows neither prove nor disprove a copy. */
-    private Optional<Boolean> testCopy() {
+    /** Returns nothing if the rows neither prove nor disprove a copy. {@code writes} are those of all replaced columns, or none. */
+    private Optional<Boolean> testCopy(List<KeyWrites> writes) {
         List<Integer> keptKey = findIndexes(next.table, previous.table.getColumns(previous.table.keyColumns()));
         if (!keptKey.isEmpty()) {
             return Optional.of(!anyMatch(next, row -> isRenumbered(row, keptKey)));
@@ -123,7 +135,21 @@ final class KeyComparer {
         List<Integer> storedKey = findIndexes(previous.table, next.table.getColumns(next.table.keyColumns()));
         Predicate<Row> differs =
                 row -> !Arrays.equals(encodeColumns(row, originalIndexes), encodeColumns(row, storedKey));
+        long[] differenceCounts =
+                writes.stream().mapToLong(this::countDifferences).toArray();
+        long keyUpdateCount =
+                writes.stream().mapToLong(KeyWrites::keyUpdateCount).sum();
+        if (keyUpdateCount == 0 && LongStream.of(differenceCounts).anyMatch(count -> count > 0)) {
+            return Optional.of(false);
+        }
         if (!storedKey.isEmpty() && !anyMatch(previous, differs)) {
+            return Optional.of(true);
+        }
+        // After an update of most keys, offices keep more local values by pairing the rows themselves.
+        if (!writes.isEmpty()
+                && keyUpdateCount <= previous.index.getRowCount() / 2
+                && writes.stream().allMatch(KeyWrites::hasEqualValue)
+                && LongStream.of(differenceCounts).allMatch(count -> count == 0)) {
             return Optional.of(true);
         }
         // A stored value that is no key, such as a default, was replaced in the migration.
@@ -133,6 +159,22 @@ final class KeyComparer {
             return Optional.of(false);
         }
         return Optional.empty();
+    }
+
+    /** Returns the number of differences after the last record that has both columns of {@code writes}. */
+    private long countDifferences(KeyWrites writes) {
+        List<Integer> ids = previous.table.columns().stream().map(Column::id).toList();
+        int copy = ids.indexOf(writes.columnId());
+        List<Integer> original = List.of(ids.indexOf(writes.previousColumnId()));
+        LongAdder storedCount = new LongAdder();
+        var _ = copy >= 0
+                && anyMatch(previous, row -> {
+                    if (!row.isNull(copy) && !hasValues(row, original, encodeColumns(row, List.of(copy)))) {
+                        storedCount.increment();
+                    }
+                    return false;
+                });
+        return storedCount.sum() + writes.differenceDelta();
     }
 
     /** A row that was inserted during the migration may have two unused values. */

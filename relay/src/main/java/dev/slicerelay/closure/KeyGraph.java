@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
@@ -133,7 +134,7 @@ final class KeyGraph implements AutoCloseable {
     }
 
     /** Returns {@code known} with the keys that {@code next} replaces. It can compare only those of a pending definition. */
-    KeyComparisons compareKeys(KeyComparisons known, Definition next) {
+    KeyComparisons compareKeys(KeyComparisons known, Definition next, List<KeyWrites> keyWrites) {
         SchemaDiff diff = SchemaDiff.between(active.definition().schema(), next.schema());
         KeyComparisons result = known;
         for (int index : findMissingTables(next).stream().toArray()) {
@@ -153,7 +154,7 @@ final class KeyGraph implements AutoCloseable {
             }
             if (pending != null && pending.definition().id() == next.id()) {
                 result = KeyComparer.compareKeys(
-                        result, previous, pending.tables().get(index).rows);
+                        result, previous, pending.tables().get(index).rows, keyWrites);
             }
         }
         return result;

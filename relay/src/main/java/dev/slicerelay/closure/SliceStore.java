@@ -4,6 +4,7 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
@@ -216,12 +217,17 @@ public final class SliceStore implements Slices, AutoCloseable {
      * since they were loaded if {@code next} was pending.
      */
     public void changeDefinition(Definition next) {
+        changeDefinition(next, List.of());
+    }
+
+    /** As {@link #changeDefinition(Definition)}. {@code keyWrites} start at the last commit. */
+    public void changeDefinition(Definition next, List<KeyWrites> keyWrites) {
         requireChangeable(next, "changeDefinition");
         state = State.WRITING;
         acceptsPendingRows = false;
         boolean addsOfficesTable =
                 next.officesTableReplicated() && !getDefinition().officesTableReplicated();
-        runWrite(() -> keyComparisons = graph.compareKeys(keyComparisons, next));
+        runWrite(() -> keyComparisons = graph.compareKeys(keyComparisons, next, keyWrites));
         runWrite(() -> graph.activateDefinition(next));
         if (addsOfficesTable) {
             // It is new to offices, which may have the rows of another table under its name.

@@ -180,7 +180,7 @@ final class FeedCursor implements AutoCloseable {
                     lacksRules = false;
                     try (prepared) {
                         applyTransition(position, policy, _ -> {
-                            sink.changeDefinition(next);
+                            sink.changeDefinition(next, changes.listKeyWrites());
                             prepared.emitChanges();
                             changes.emitChanges(sink);
                         });

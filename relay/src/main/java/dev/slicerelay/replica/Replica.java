@@ -12,6 +12,7 @@ import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
@@ -185,6 +186,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void changeDefinition(Definition definition) {
+        changeDefinition(definition, List.of());
+    }
+
+    @Override
+    public void changeDefinition(Definition definition, List<KeyWrites> keyWrites) {
         LoadedStore current = store;
         if (current == null) {
             // The batch completes a partial load, which has no ledger yet.
@@ -193,7 +199,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
         }
         // The membership log's recorder reads images in the layout of the store's definition.
         current.ledger().awaitLog();
-        lockSliceStore().changeDefinition(definition);
+        lockSliceStore().changeDefinition(definition, keyWrites);
         switchSchema(definition.getOfficeSchema());
         // A restart from a checkpoint of the previous definition would repeat the preparation.
         nextCheckpointNanos = options.nanoClock().getAsLong();

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local data never goes to another row when the source replaces a key, also if the office cannot see that it renumbers rows. */
@@ -126,12 +127,8 @@ class KeyRenumberingTest {
         deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2");
 
         deliverSql(formatNewColumn(SWAPPED_IDS) + REPLACE_KEY + ADD_FOREIGN_KEY);
-        deliverSql("UPDATE item SET branch_id = 1 WHERE name = 'n4'");
 
-        String parentColumn = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')")
-                .getFirst();
-        assertThat(office.queryRows("SELECT name FROM note JOIN item ON item_id = " + parentColumn))
-                .containsExactly("n3");
+        assertNoteKeepsItsParent(office);
     }
 
     @Test
@@ -147,18 +144,98 @@ class KeyRenumberingTest {
     }
 
     @Test
-    void writesBesideTheSwapDisproveACopyOfTheSameTransaction() {
+    void writesBesideTheSwapDoNotDisproveACopyOfTheSameTransaction() {
+        assertThat(listParentIdsAfterCopy(formatNewColumn("id"))).containsExactly("2");
+    }
+
+    @Test
+    void writesBesideTheSwapDoNotDisproveACopyByARewrite() {
+        List<String> parentIds = listParentIdsAfterCopy(
+                "ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING id;");
+
+        KnownIssue.expectFailure(
+                "A copied key can be taken for a renumbering",
+                () -> assertThat(parentIds).containsExactly("2"));
+    }
+
+    private List<String> listParentIdsAfterCopy(String copySql) {
         Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
         office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (2)");
         deliverSql("UPDATE item SET name = 'same', price = 0 WHERE id < 4");
         deliverSql("UPDATE item SET branch_id = 2 WHERE id = 2");
 
-        deliverSql(formatNewColumn("id") + REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
+        deliverSql(copySql + REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
 
-        var parentIds = office.queryRows("SELECT id FROM note JOIN item ON id = item_id");
-        KnownIssue.expectFailure(
-                "A copied key can be taken for a renumbering",
-                () -> assertThat(parentIds).containsExactly("2"));
+        return office.queryRows("SELECT id FROM note JOIN item ON id = item_id");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, NULL, SQLITE", "false, 0, POSTGRESQL", "true, NULL, POSTGRESQL", "true, 1, SQLITE"})
+    void savedValuesFollowACopyOfTheSameTransaction(boolean addsColumnFirst, String defaultValue, DatabaseKind kind) {
+        Database office = startOffice(kind).getDatabase();
+        String addColumn = "ALTER TABLE item ADD new_id bigint DEFAULT " + defaultValue + ";";
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2;" + (addsColumnFirst ? addColumn : ""));
+
+        deliverSql((addsColumnFirst ? "" : addColumn) + "UPDATE item SET new_id = id;" + REPLACE_KEY + ADD_FOREIGN_KEY
+                + "; UPDATE item SET name = 'n' || 7 - id, price = 70 - price WHERE id > 2");
+        deliverSql("UPDATE item SET branch_id = 1");
+
+        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("n1", "n2", "n3", "n4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retainedRowKeepsItsChildIfOneTransactionRenumbersAndEditsIt(boolean commitsCopyFirst) {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (3)");
+        String copy = formatNewColumn("id");
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2;" + (commitsCopyFirst ? copy : ""));
+
+        deliverSql((commitsCopyFirst ? "" : copy) + "UPDATE item SET new_id = 7 - id, price = 0 WHERE id > 2;"
+                + REPLACE_KEY + ADD_FOREIGN_KEY);
+
+        assertNoteKeepsItsParent(office);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "CASE WHEN id < 3 THEN id END"})
+    void valuesStaySavedIfRowsAreRenumberedAfterTheDrop(String firstValue) {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2");
+
+        deliverSql(
+                formatNewColumn(firstValue) + "ALTER TABLE item DROP id CASCADE;"
+                        + "UPDATE item SET new_id = 7 - price / 10 WHERE price > 20; ALTER TABLE item ADD PRIMARY KEY (new_id)");
+        deliverSql("UPDATE item SET branch_id = 1");
+
+        assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value"))
+                .containsExactlyInAnyOrder("n3", "n4");
+    }
+
+    @Test
+    void relayProvesACopyThatWasMadeWhileItWasStopped() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        OfficeProcess office = startOffice(DatabaseKind.SQLITE);
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2");
+        relay.stop();
+
+        fixture.commitSql("INSERT INTO item VALUES (5, 'a \"quoted\", name', 50, 2)");
+        fixture.commitSql(formatNewColumn("id"));
+        fixture.commitSql("DELETE FROM item WHERE id = 5;" + REPLACE_KEY + ADD_FOREIGN_KEY);
+        relay.start();
+        cluster.waitForOffices(List.of(office));
+        deliverSql("UPDATE item SET branch_id = 1");
+
+        assertThat(office.getDatabase().queryRows("SELECT shelf FROM item ORDER BY id"))
+                .containsExactly("n1", "n2", "n3", "n4");
+    }
+
+    private void assertNoteKeepsItsParent(Database office) {
+        deliverSql("UPDATE item SET branch_id = 1 WHERE name = 'n4'");
+        String parentColumn = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')")
+                .getFirst();
+        assertThat(office.queryRows("SELECT name FROM note JOIN item ON item_id = " + parentColumn))
+                .containsExactly("n3");
     }
 
     private static String formatNewColumn(String expression) {

@@ -22,11 +22,7 @@ final class JournalStream {
     private int headerBytes = COPY_HEADER_BYTES;
 
     JournalStream(Connection connection, List<Horizon> horizons) throws SQLException {
-        this(
-                connection,
-                formatQuery(
-                        formatSnapshots(horizons.subList(0, horizons.size() - 1)),
-                        formatSnapshots(horizons.subList(1, horizons.size()))));
+        this(connection, formatQuery(horizons));
     }
 
     /** {@code query} has the columns of a {@link JournalTuple}. */
@@ -35,6 +31,12 @@ final class JournalStream {
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)");
+    }
+
+    static String formatQuery(List<Horizon> horizons) {
+        return formatQuery(
+                formatSnapshots(horizons.subList(0, horizons.size() - 1)),
+                formatSnapshots(horizons.subList(1, horizons.size())));
     }
 
     /** Returns the query of the records, given SQL expressions for the arrays of the snapshots before and after each batch. */

@@ -1,12 +1,14 @@
 package dev.slicerelay.capture.feed;
 
 import dev.slicerelay.capture.CatalogState;
+import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.FeedPoint;
 import dev.slicerelay.capture.Horizon;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.capture.SourceReader;
+import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
@@ -21,6 +23,18 @@ final class PostgresReader implements SourceReader {
     private final ReadContext context;
     private FeedPoint point;
     private JournalReader reader;
+
+    private record Transition(ChangeStager stager, List<KeyWrites> keyWrites) implements Changes {
+        @Override
+        public void emitChanges(ChangeSink sink) {
+            stager.emitChanges(sink);
+        }
+
+        @Override
+        public List<KeyWrites> listKeyWrites() {
+            return keyWrites;
+        }
+    }
 
     PostgresReader(PostgresFeedSource feed, ReadContext context, FeedPoint point) {
         this.feed = feed;
@@ -106,7 +120,9 @@ final class PostgresReader implements SourceReader {
                             end.horizon().getNumber());
             if (!isComplete
                     || !consumer.offerBatch(
-                            end.horizon().position(), end.state().policy(), stager::emitChanges)) {
+                            end.horizon().position(),
+                            end.state().policy(),
+                            new Transition(stager, KeyWriteScanner.readWrites(feed.getConnection(), point, end)))) {
                 return false;
             }
             point = end;

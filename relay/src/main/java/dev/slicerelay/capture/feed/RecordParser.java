@@ -200,12 +200,18 @@ final class RecordParser {
                 || layouts.labels().isReliable(columns.get(column).id(), () -> readField(text, field), xid);
     }
 
+    /** Returns the text of {@code field}, or null if it is NULL or {@code record} lacks it. */
+    @Nullable
+    String readValue(ByteBuffer record, int field) {
+        return field >= findDelimiters(record) || isNull(field) ? null : readField(record.array(), field);
+    }
+
     private boolean isNull(int field) {
         return delimiters[field] + 1 == delimiters[field + 1];
     }
 
     /** Returns the field count, which exceeds that of every layout by at most 1. */
-    private int findDelimiters(ByteBuffer record) {
+    int findDelimiters(ByteBuffer record) {
         byte[] text = record.array();
         int last = record.arrayOffset() + record.remaining() - (UntranslatableText.isEscapedRecord(record) ? 2 : 1);
         int fieldCount = 1;
