@@ -108,6 +108,28 @@ public final class OfficeWaiter {
         }
     }
 
+    /** Waits until a connected office's stored exception list is at least as new as the call. Returns whether it is. */
+    public static boolean waitForExceptionList(Source source, String officeId, Duration timeout)
+            throws SQLException, InterruptedException {
+        long startNanos = System.nanoTime();
+        OfficeWaiter waiter = new OfficeWaiter(source, Position.NONE, List.of(officeId));
+        while (System.nanoTime() - startNanos < timeout.toNanos()) {
+            List<PublishedState.OfficeRow> offices;
+            try (Connection connection = source.getConnection()) {
+                offices = PublishedState.readOffices(connection, Set.of(officeId));
+            }
+            if (offices.isEmpty()
+                    || !offices.getFirst().connected()
+                    || offices.getFirst().report().listedCount() == ExceptionQueue.StoredList.NONE.entryCount()) {
+                return false;
+            } else if (waiter.isExceptionListCurrent(offices.getFirst())) {
+                return true;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return false;
+    }
+
     private boolean hasConnectionTimedOut() {
         return System.nanoTime() - connectionStartNanos > CONNECTION_TIMEOUT.toNanos();
     }

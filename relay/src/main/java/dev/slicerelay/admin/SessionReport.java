@@ -176,6 +176,7 @@ record SessionReport(
                 || (silenceMillis == 0) != (other.silenceMillis == 0)
                 || countExceptions() != other.countExceptions()
                 || listedCount != other.listedCount
+                || (listedCount == ExceptionQueue.StoredList.OUTDATED_COUNT && listId != other.listId)
                 || warnings.size() != other.warnings.size()
                 || !error.equals(other.error);
     }

@@ -2,6 +2,7 @@ package dev.slicerelay.relay;
 
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeExceptions;
+import dev.slicerelay.admin.OfficeWaiter;
 import dev.slicerelay.admin.RowStatus;
 import dev.slicerelay.admin.RowStatus.State;
 import dev.slicerelay.closure.RowExplanation;
@@ -14,6 +15,7 @@ import dev.slicerelay.model.TableIds;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,16 +25,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Determines from the ledger and the reported exceptions what an office holds of one row. */
 record RowStatusReader(Source source, Replica.LoadedStore store, String officeId, int tableIndex) {
+    private static final Duration EXCEPTION_LIST_TIMEOUT = Duration.ofSeconds(30);
+
     RowStatus readStatus(byte[] key, RowExplanation explanation) throws SQLException {
-        FleetStatus fleet = FleetStatus.read(source);
         List<ExceptionEntry> exceptions = new ArrayList<>();
-        boolean isListComplete = collectExceptions(key, exceptions);
-        State state;
-        if (exceptions.isEmpty()) {
-            state = isListComplete ? readLedgerState(fleet, key, explanation.inSlice()) : State.UNKNOWN;
-        } else {
-            state = State.valueOf(exceptions.getFirst().state().name());
-        }
+        State state = readState(key, explanation.inSlice(), exceptions);
         String detail = switch (state) {
             case DELIVERED -> "The office has the current version of the row.";
             case ABSENT -> "The office does not have the row.";
@@ -49,13 +46,43 @@ record RowStatusReader(Source source, Replica.LoadedStore store, String officeId
         return new RowStatus(explanation.inSlice(), explanation.lines(), state, detail);
     }
 
+    /** Adds the row's entries to {@code exceptions}. Their list must be at least as new as the position for which the ledger is read. */
+    private State readState(byte[] key, boolean inSlice, List<ExceptionEntry> exceptions) throws SQLException {
+        boolean wasInSlice = isInSlice(key);
+        State ledgerState = readLedgerState(FleetStatus.read(source), key, inSlice);
+        boolean isListComplete = collectExceptions(key, !waitForExceptionList(), exceptions);
+        if (!exceptions.isEmpty()) {
+            return State.valueOf(exceptions.getFirst().state().name());
+        }
+        // An entry also clears when its row enters or leaves the slice.
+        return isListComplete && isInSlice(key) == wasInSlice ? ledgerState : State.UNKNOWN;
+    }
+
+    private boolean isInSlice(byte[] key) {
+        return store.ledger().isRowCurrent(officeId, tableIndex, key, Long.MAX_VALUE);
+    }
+
+    private boolean waitForExceptionList() throws SQLException {
+        try {
+            return OfficeWaiter.waitForExceptionList(source, officeId, EXCEPTION_LIST_TIMEOUT);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
     /** Adds the office's entries for {@code key} to {@code matches}. Returns false if its list cannot rule out another. */
-    private boolean collectExceptions(byte[] key, List<ExceptionEntry> matches) throws SQLException {
+    private boolean collectExceptions(byte[] key, boolean requiresCurrentList, List<ExceptionEntry> matches)
+            throws SQLException {
         Table table = store.ledger().getSchema().getTable(tableIndex);
         List<String> keyValues = PostgresText.formatKey(table, key);
         AtomicBoolean hasTruncatedKey = new AtomicBoolean();
         Optional<String> failure = OfficeExceptions.scanRenamedEntries(
-                source, officeId, true, TableIds.fromSchema(store.ledger().getSchema()), (tableName, entry) -> {
+                source,
+                officeId,
+                requiresCurrentList,
+                TableIds.fromSchema(store.ledger().getSchema()),
+                (tableName, entry) -> {
                     if (!tableName.equals(table.getDisplayName())) {
                         return;
                     }

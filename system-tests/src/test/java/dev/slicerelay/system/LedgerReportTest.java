@@ -13,6 +13,8 @@ import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -173,6 +175,36 @@ class LedgerReportTest {
 
         assertThat(explainCustomer("9")).isEqualTo("unknown");
         assertLedgerFails("has not reported all");
+    }
+
+    @Test
+    void explainAnswersWhileLongExceptionListKeepsChanging() {
+        OfficeProcess office = fixture.startCluster(DatabaseKind.SQLITE, RULES);
+        parkCustomer(office);
+        source.execute("INSERT INTO customer SELECT id, 1, 'Ada' FROM generate_series(10, 1200) id");
+        cluster.waitForOffices(List.of(office));
+        AtomicBoolean isStopped = new AtomicBoolean();
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(
+                () -> {
+                    while (!isStopped.get()) {
+                        source.execute(
+                                "INSERT INTO customer SELECT max(id) + 1, 1, 'Ada' FROM customer, pg_sleep(0.01)");
+                    }
+                },
+                Thread.ofPlatform()::start);
+        try {
+            Polling.waitUntil(
+                    "the office refuses more rows",
+                    ClusterFixture.TIMEOUT,
+                    () -> base.readJson("status").at("/offices/0/parkedCount").asLong() > 1200);
+
+            assertThat(explainCustomer("1")).isEqualTo("delivered");
+            assertThat(explainCustomer("4")).isEqualTo("absent");
+            assertThat(explainCustomer("1201")).isEqualTo("parked");
+        } finally {
+            isStopped.set(true);
+            writer.join();
+        }
     }
 
     @Test
