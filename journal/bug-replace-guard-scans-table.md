@@ -9,9 +9,8 @@ applied after 120 s, and local writers failed with "database is locked".
 up to all rows. It also joined the conditions of the indexes with `OR`, and SQLite uses no index for an `OR` that contains `COLLATE`. The
 triggers that enforce local foreign keys during a migration had the same `OR`.
 
-**Fix.** Each index has its own `SELECT`, in both places. The guard omits partial and expression indexes, which reopens
-[the loss of a row](bug-replace-in-trigger.md) through those: the stall needed no conflict, and stopped the whole office. An exact condition
-would have to be parsed from `CREATE INDEX`, and evaluated only for the rows that meet the predicate. That was not attempted. During a
+**Fix.** Each index has its own `SELECT`, in both places. The guard at first omitted partial and expression indexes, because the stall
+needed no conflict, and stopped the whole office. It now has [their exact conditions](bug-replace-in-trigger.md). During a
 migration, a trigger's write to a local parent table with such an index still scans it.
 
 **Test.** `SqliteTriggerGuardTest`, which counts SQLite's steps and not time.

@@ -88,6 +88,17 @@ public final class SqliteTableDefinition {
                         elements, ",\n  ", tokens -> String.join("", tokens).strip()) + "\n)" + options;
     }
 
+    /** Returns the {@code termCount} terms of a CREATE INDEX statement, without their sort orders. */
+    List<String> listIndexExpressions(int termCount) {
+        return elements.stream()
+                .limit(termCount)
+                .map(tokens -> tokens.size() > 1 && Set.of("ASC", "DESC").contains(toKeyword(tokens.getLast()))
+                        ? tokens.subList(0, tokens.size() - 1)
+                        : tokens)
+                .map(tokens -> String.join("", tokens))
+                .toList();
+    }
+
     boolean isWithoutRowid() {
         return withoutRowid;
     }
@@ -191,6 +202,17 @@ public final class SqliteTableDefinition {
                 .toList();
     }
 
+    String getCollation(String columnName) {
+        List<String> tokens = findColumn(columnName);
+        String collation = "BINARY";
+        for (int index = 0; index < tokens.size(); index = findNextConstraint(tokens, index)) {
+            if (toKeyword(tokens.get(index)).equals("COLLATE")) {
+                collation = unquoteName(tokens.get(index + 1));
+            }
+        }
+        return collation;
+    }
+
     private List<String> findColumn(String columnName) {
         return elements.stream()
                 .filter(element -> hasName(element, columnName))
@@ -278,7 +300,7 @@ public final class SqliteTableDefinition {
     }
 
     /** Returns the tokens without comments. */
-    private static List<String> splitTokens(String sql) {
+    static List<String> splitTokens(String sql) {
         List<String> tokens = new ArrayList<>();
         String separator = "";
         for (String token : TOKEN.matcher(sql).results().map(MatchResult::group).toList()) {
@@ -292,7 +314,7 @@ public final class SqliteTableDefinition {
     }
 
     /** Removes the table and schema names from a CHECK constraint's columns, so that it is valid under another table name. */
-    private static List<String> removeQualifiers(List<String> tokens) {
+    static List<String> removeQualifiers(List<String> tokens) {
         List<String> result = new ArrayList<>();
         for (String token : tokens) {
             int size = result.size();
@@ -314,7 +336,7 @@ public final class SqliteTableDefinition {
         return first >= '0' && first <= '9';
     }
 
-    private static int findKeyword(List<String> tokens, String keyword) {
+    static int findKeyword(List<String> tokens, String keyword) {
         return tokens.stream().map(SqliteTableDefinition::toKeyword).toList().indexOf(keyword);
     }
 
@@ -329,7 +351,7 @@ public final class SqliteTableDefinition {
         });
     }
 
-    private static String toKeyword(String token) {
+    static String toKeyword(String token) {
         return token.strip().toUpperCase(Locale.ROOT);
     }
 

@@ -46,11 +46,12 @@ final class SqliteTriggerGuard {
             throws SQLException {
         dropGuards();
         createFunction();
-        String bodies = replaceQuotes(String.join(
+        List<String> definitions = session.queryList(
+                "SELECT sql FROM sqlite_schema WHERE type = 'trigger'", result -> result.getString(1));
+        String bodies = replaceQuotes(SqlText.joinEach(
+                definitions,
                 " ",
-                session.queryList(
-                        "SELECT sql FROM sqlite_schema WHERE type = 'trigger'",
-                        result -> TRIGGER_HEADER.matcher(result.getString(1)).replaceFirst(""))));
+                definition -> TRIGGER_HEADER.matcher(definition).replaceFirst("")));
         for (BoundTable table : tables) {
             String name =
                     Pattern.quote(replaceQuotes(table.getLocal().name().name()).strip());
@@ -59,6 +60,7 @@ final class SqliteTriggerGuard {
                     || Pattern.compile("(?i)(?<!\\w)" + name + "(?!\\w)")
                             .matcher(bodies)
                             .find()) {
+                guardInserts(table, definitions);
                 guardTable(table, keys);
                 if (REPLACE_POLICY
                         .matcher(bodies + " " + table.getLocal().definition())
@@ -109,6 +111,26 @@ final class SqliteTriggerGuard {
         }
     }
 
+    /** An upsert of local columns proceeds if it has a conflict, and the guards of updates then apply to it. */
+    private void guardInserts(BoundTable bound, List<String> triggerDefinitions) throws SQLException {
+        Table table = bound.getTable();
+        String row = formatRow("new", SqlText.getColumnNames(table, table.keyColumns()));
+        List<String> conditions = new ArrayList<>(List.of("1"));
+        if (TriggerUpserts.permitsConflictingInserts(triggerDefinitions, bound)) {
+            for (String conflict : ConflictConditions.listConditions(session, bound.getLocal())) {
+                conditions.add("NOT EXISTS (SELECT 1 FROM main." + bound.getSqlName() + " WHERE " + conflict + ")");
+            }
+            // The REPLACE of an outer statement overrides the policy of each statement in its triggers.
+            createTrigger(bound, "AFTER INSERT", row, "1", formatReplacementAbort(bound));
+        }
+        createTrigger(bound, "BEFORE INSERT", row, String.join(" AND ", conditions), IGNORE_ROW);
+    }
+
+    private static String formatReplacementAbort(BoundTable bound) {
+        return formatAbort("a local trigger replaces another row of the replicated table "
+                + bound.getLocal().name());
+    }
+
     private void guardTable(BoundTable bound, List<LocalForeignKey> actionKeys) throws SQLException {
         Table table = bound.getTable();
         List<String> key = SqlText.getColumnNames(table, table.keyColumns());
@@ -118,7 +140,6 @@ final class SqliteTriggerGuard {
         String oldRow = formatRow("old", key);
         String actionChecks = SqlText.joinEach(actionKeys, "", SqliteTriggerGuard::formatActionCheck);
 
-        createTrigger(bound, "BEFORE INSERT", formatRow("new", key), "1", IGNORE_ROW);
         createTrigger(bound, "BEFORE DELETE", "'-' || " + oldRow, "1", actionChecks + IGNORE_ROW);
         createTrigger(
                 bound,
@@ -147,13 +168,10 @@ final class SqliteTriggerGuard {
 
     /**
      * Aborts a write whose REPLACE has deleted another row, which fires no delete trigger. The rows that it may conflict with are listed
-     * before it, and must still exist afterwards. Partial and expression indexes are omitted, because each write would scan the table.
+     * before it, and must still exist afterwards.
      */
     private void guardReplacements(BoundTable bound) throws SQLException {
-        List<String> conflicts = session.queryList(
-                "SELECT condition FROM (" + SqlText.loadResource("sqlite/conflict-conditions") + ") WHERE is_exact",
-                result -> result.getString(1),
-                bound.getLocal().name().name());
+        List<String> conflicts = ConflictConditions.listConditions(session, bound.getLocal());
         if (conflicts.isEmpty()) {
             return;
         }
@@ -179,8 +197,7 @@ final class SqliteTriggerGuard {
                     bound,
                     "AFTER " + event,
                     "1",
-                    formatAbort("a local trigger replaces another row of the replicated table "
-                                    + bound.getLocal().name())
+                    formatReplacementAbort(bound)
                             + source + " AND NOT EXISTS (SELECT 1 FROM main." + bound.getSqlName() + " WHERE ("
                             + SqlText.quoteNames(key) + ") IS (" + values + ")); DELETE" + source);
         }

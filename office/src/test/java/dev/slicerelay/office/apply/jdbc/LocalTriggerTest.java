@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Local triggers that write to replicated tables during a delivery. */
 class LocalTriggerTest extends OfficeTestBase {
     private static final String PRICE = "price: id bigint; product_id bigint > product.id";
+    private static final String UPSERT =
+            "INSERT INTO product (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET arrivals = 1";
 
     @BeforeEach
     void loadProducts() {
@@ -139,7 +141,15 @@ class LocalTriggerTest extends OfficeTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(latest) WHERE latest", "(abs(latest))"})
+    @ValueSource(
+            strings = {
+                "(latest) WHERE latest",
+                "(abs(latest))",
+                "((1)) WHERE product.latest IN (1, 2) -- at most one",
+                "(version DESC, coalesce(latest, -id) /* , */ DESC)",
+                "(iif(id = 1, 'a', 'A') COLLATE NOCASE) WHERE latest = 1 OR latest = 2",
+                "(json(iif(latest, '1', 'malformed'))) WHERE(latest)"
+            })
     void parksARowWhoseTriggerReplacesAnotherRowThroughAComputedIndex(String indexDefinition) throws SQLException {
         assumeTrue(engine == TestOffice.Engine.SQLITE, "PostgreSQL has no REPLACE");
         office.executeSql(
@@ -149,10 +159,25 @@ class LocalTriggerTest extends OfficeTestBase {
 
         office.deliverChanges("+price|3|2");
 
-        List<String> ids = office.queryRows("SELECT id FROM product ORDER BY id");
-        KnownIssue.expectFailure(
-                "A trigger's REPLACE can delete a replicated row",
-                () -> assertThat(ids).containsExactly("1", "2"));
+        assertThat(office.queryRows("SELECT id, latest FROM product ORDER BY id"))
+                .containsExactly("1|1", "2|null");
+        office.deliverChanges("+price|4|1", "+product|3|0|1", "~product|1|1|1");
+        assertThat(office.listExceptions()).containsExactly("PARKED price|3");
+    }
+
+    @Test
+    void detectsAReplacementThatDependsOnAffinityAndCollation() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.SQLITE, "PostgreSQL has no REPLACE");
+        office.executeSql(
+                "ALTER TABLE product ADD shelf text",
+                "ALTER TABLE product ADD kind text COLLATE NOCASE CHECK (kind COLLATE RTRIM <> '')",
+                "CREATE UNIQUE INDEX by_shelf ON product (shelf = 7) WHERE version = '1' AND kind = 'A'",
+                "UPDATE product SET shelf = 7, kind = 'a' WHERE id = 1");
+        addTrigger("price", "INSERT", "UPDATE OR REPLACE product SET shelf = 7, kind = 'a' WHERE id = new.product_id");
+
+        office.deliverChanges("+price|3|2", "+price|4|1");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED price|3");
     }
 
     @Test
@@ -165,10 +190,104 @@ class LocalTriggerTest extends OfficeTestBase {
 
         office.deliverChanges("+price|1|1");
 
+        assertThat(office.queryRows("SELECT arrivals FROM product ORDER BY id")).containsExactly("1", "0");
+    }
+
+    @Test
+    void limitsAnUpsertToTheLocalColumnsOfExistingRows() throws SQLException {
+        String column = "\"o'dd \"\"(%s\\\"";
+        office.executeSql("ALTER TABLE product ADD " + column + " bigint DEFAULT 0");
+        addTrigger(
+                "price",
+                "INSERT",
+                "INSERT INTO product (id) VALUES (2), (8) ON CONFLICT DO NOTHING;"
+                        + " INSERT INTO \"product\" AS p (id) VALUES (9), (new.product_id) ON CONFLICT (id) DO\nUPDATE"
+                        + " SET price_count = 7, " + column + " = p." + column + " + 1");
+
+        office.deliverChanges("+product|3|0|1", "+price|1|1", "+price|2|1", "+price|3|3");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT * FROM product ORDER BY id"))
+                .containsExactly("1|0|1|2", "2|0|1|0", "3|0|1|1");
+    }
+
+    @Test
+    void keepsAnUpsertThroughAnotherUniqueIndexOfTheSameTable() throws SQLException {
+        office.executeSql(
+                "ALTER TABLE product ADD code bigint",
+                "ALTER TABLE product ADD latest bigint",
+                "CREATE UNIQUE INDEX by_code ON product (code)",
+                "UPDATE product SET code = id");
+        addTrigger(
+                "product",
+                "INSERT",
+                "INSERT INTO product (id, code) VALUES (0, 2) ON CONFLICT (code) DO UPDATE SET latest = new.id");
+
+        office.deliverChanges("+product|3|0|1");
+
+        assertThat(office.queryRows("SELECT id, latest FROM product ORDER BY id"))
+                .containsExactly("1|null", "2|3", "3|null");
+    }
+
+    @Test
+    void keepsAnUpsertBesideAPlainInsert() throws SQLException {
+        office.executeSql("ALTER TABLE product ADD arrivals bigint DEFAULT 0");
+        addTrigger("price", "INSERT", "INSERT INTO product (id) VALUES (2); " + UPSERT);
+
+        office.deliverChanges("+price|1|1");
+
+        assertThat(office.listExceptions()).isEmpty();
+        List<String> counts = office.queryRows("SELECT arrivals FROM product ORDER BY id");
+        if (engine == TestOffice.Engine.POSTGRES) {
+            assertThat(counts).containsExactly("1", "0");
+        } else {
+            KnownIssue.expectFailure(
+                    "A trigger's upsert of a local column can be discarded",
+                    () -> assertThat(counts).containsExactly("1", "0"));
+        }
+    }
+
+    @Test
+    void keepsTheUpsertOfAnSqlFunction() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES, "SQLite has no SQL functions");
+        office.executeSql(
+                "ALTER TABLE product ADD arrivals bigint DEFAULT 0",
+                "CREATE FUNCTION record_arrival() RETURNS void LANGUAGE sql AS '" + UPSERT + "'");
+        addTrigger("price", "INSERT", "PERFORM record_arrival()");
+
+        office.deliverChanges("+price|1|1");
+
         List<String> counts = office.queryRows("SELECT arrivals FROM product ORDER BY id");
         KnownIssue.expectFailure(
-                "A trigger's upsert of a local column is discarded",
+                "A trigger's upsert of a local column can be discarded",
                 () -> assertThat(counts).containsExactly("1", "0"));
+    }
+
+    @Test
+    void parksARowWhoseTriggerTurnsAnIgnoredInsertIntoAReplacement() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.SQLITE, "PostgreSQL has no REPLACE");
+        office.executeSql("ALTER TABLE product ADD arrivals bigint DEFAULT 0", "CREATE TABLE log (id bigint)");
+        addTrigger("price", "INSERT", "REPLACE INTO log VALUES (1)");
+        addTrigger("log", "INSERT", "INSERT OR IGNORE INTO product (id) VALUES (2); " + UPSERT);
+
+        office.deliverChanges("+price|1|1");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED price|1");
+        assertThat(office.queryRows("SELECT * FROM product ORDER BY id")).containsExactly("1|0|1|0", "2|0|1|0");
+    }
+
+    @Test
+    void discardsAnUpsertWhoseKeyALaterTriggerChanges() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES, "a SQLite trigger cannot change the new row");
+        office.executeSql(
+                "ALTER TABLE product ADD arrivals bigint DEFAULT 0",
+                "CREATE FUNCTION change_key() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.id = 9; RETURN new; END'",
+                "CREATE TRIGGER change_key BEFORE INSERT ON product FOR EACH ROW EXECUTE FUNCTION change_key()");
+        addTrigger("price", "INSERT", UPSERT);
+
+        office.deliverChanges("+price|1|1");
+
+        assertThat(office.queryRows("SELECT id FROM product ORDER BY id")).containsExactly("1", "2");
     }
 
     @Test

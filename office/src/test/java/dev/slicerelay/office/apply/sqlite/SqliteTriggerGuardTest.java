@@ -26,6 +26,11 @@ class SqliteTriggerGuardTest {
             customer | (lower(email))
             customer | (region, lower(email))
             customer | (region) WHERE email = 'e1'
+            customer | (trim(email) COLLATE NOCASE DESC) WHERE region = 1 OR region = 2
+            customer | (email COLLATE NOCASE) WHERE customer.region NOTNULL
+            customer | (CAST(substr(email, 2) AS INTEGER))
+            customer | '(email COLLATE NOCASE || region)'
+            customer | ((1)) WHERE email = 'e1'
             supplier | (email)
             """)
     void guardAgainstReplaceScansNoTable(String table, String indexDefinition, @TempDir Path directory)
