@@ -15,9 +15,15 @@ other type [changes the results for live rows](bug-retained-row-changes-column-t
 Two options were rejected. Treating a rounded value as one without an equivalent sends every row again, and shows NULL to update triggers.
 Inferring from the other rows that the source used a plain cast is a guess.
 
-Keys and both ends of foreign keys are still rounded, because their types must agree. So are values that become `money`, which has no wider
-type that the office can read, or an `interval` of lower precision.
+Keys, and [some references](bug-retained-reference-rounded.md), are still rounded. So are values that become `money`, which has no wider
+type that the office can read. An `interval` or an array with a lower precision keeps its value as a scalar does.
+
+**Why another base type has no fix in PostgreSQL.** A column has one type. With `numeric(10,2)` to `integer` and a retained 19.99,
+`liveRowHasTheNewTypeBesideARetainedRowThatItWouldRound` requires the type `integer`, and the expected failure requires 19.99, which that
+type cannot hold. Both sides were implemented. The row cannot be deleted, and the source no longer has it. NULL is no more its value than 20.
+Deleting a parked row until its change applies was rejected on paper: after a plain cast, its rounded value is right, and the office would lose
+it with its descendants.
 
 **Test.** `OutdatedValueTest.retainedRowKeepsAValueThatTheNewTypeWouldRound` and `parkedRowOfAnOwnTableIsRoundedOnlyToItsDeliveredValue`,
-whose PostgreSQL cases with another base type are expected to fail, as is `retainedRowKeepsAReferenceThatTheNewTypeWouldRound`.
+whose PostgreSQL cases with another base type are expected to fail with the known rounded value.
 `retainedRowKeepsItsValueWhenOthersCollideInALocalIndex` covers the unique index.

@@ -10,11 +10,13 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Detects a conversion that alters a number, or drops part of a date or time. Another spelling of the same value is no rounding. */
+/** Detects a conversion that alters a number, or drops part of a date, time or interval. Another spelling of the same value is no rounding. */
 public final class Rounding {
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,6})?");
     private static final Pattern TEMPORAL =
             Pattern.compile("(\\d{4,}-\\d\\d-\\d\\d[ T]?)?(\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?(Z|\\+00)?)?");
+    private static final Pattern INTERVAL =
+            Pattern.compile("(?=.)([-+]?\\d+ (year|mon|day)s? ?){0,3}([-+]?\\d{2,}:\\d\\d:\\d\\d(\\.\\d+)?)?");
 
     private Rounding() {}
 
@@ -22,7 +24,7 @@ public final class Rounding {
     public static boolean mayRound(Column from, Column to) {
         return switch (to.kind()) {
             case INTEGER -> from.kind() != ValueKind.INTEGER && from.kind() != ValueKind.BOOLEAN;
-            case TEXT -> to.sqlType().endsWith("[]") || to.sqlType().startsWith("numeric");
+            case TEXT -> to.sqlType().endsWith("[]") || to.sqlType().matches("(numeric|interval).*");
             case PADDED_TEXT, BYTES -> false;
             default -> true;
         };
@@ -55,9 +57,12 @@ public final class Rounding {
         if (NUMBER.matcher(original).matches() && NUMBER.matcher(number).matches()) {
             return new BigDecimal(original).compareTo(new BigDecimal(number)) != 0;
         }
-        return TEMPORAL.matcher(original).matches()
-                && TEMPORAL.matcher(converted).matches()
-                && !normalizeTemporal(original).equals(normalizeTemporal(converted));
+        if (TEMPORAL.matcher(original).matches() && TEMPORAL.matcher(converted).matches()) {
+            return !normalizeTemporal(original).equals(normalizeTemporal(converted));
+        }
+        return INTERVAL.matcher(original).matches()
+                && INTERVAL.matcher(converted).matches()
+                && !original.equals(converted);
     }
 
     private static String normalizeTemporal(String text) {

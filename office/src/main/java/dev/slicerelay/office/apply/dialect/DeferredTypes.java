@@ -2,8 +2,11 @@ package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Postpones the change of a column's type, so that neither a local object nor an outdated row stops deliveries or loses a value.
@@ -27,6 +30,12 @@ public interface DeferredTypes {
         throw cause;
     }
 
+    /** Runs {@code retype} without the views and policies on {@code columns}, one of which has failed alone with {@code cause}. */
+    default void retypeTogether(List<Map.Entry<TableName, String>> columns, SqlAction retype, SQLException cause)
+            throws SQLException {
+        throw cause;
+    }
+
     /** Asks the next attempt of this migration to {@link #widenType}. Returns false if that is impossible or already asked for. */
     default boolean requestWiderType(Table table, Column column) {
         return false;
@@ -34,6 +43,11 @@ public interface DeferredTypes {
 
     /** Returns whether a column can keep the values of {@code localType} that {@code to} rounds, and still behave as {@code to} in queries. */
     default boolean canKeepPrecision(String localType, Column to) {
+        return true;
+    }
+
+    /** Returns whether both ends of a foreign key can hold values of their previous type. */
+    default boolean canRestoreReferences() {
         return true;
     }
 

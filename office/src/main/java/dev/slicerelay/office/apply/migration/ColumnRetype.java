@@ -1,6 +1,9 @@
 package dev.slicerelay.office.apply.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.DeferredTypes;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
@@ -9,6 +12,9 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the type of one column, which already has its new name, or leaves that to {@link DeferredTypes}. */
@@ -26,6 +32,7 @@ final class ColumnRetype {
     /** The result of {@link SchemaStatements#convertReferences}. */
     private final @Nullable SqlAction partialRetype;
 
+    private @Nullable SQLException error;
     private boolean hasUnconvertedRows;
 
     ColumnRetype(
@@ -45,20 +52,51 @@ final class ColumnRetype {
         isUnknown = column.expression().equals(SchemaMapping.UNKNOWN_VALUE);
     }
 
-    /** Returns whether it may have replaced values by NULL. */
-    boolean retypeOrDefer() throws SQLException {
-        SQLException error = dialect.getTransactions().runInSavepoint(this::retypeColumn);
-        if (error == null) {
-            return !keepsValues();
+    /** {@link #retryTogether} must follow. */
+    void retypeOrDefer() throws SQLException {
+        error = dialect.getTransactions().runInSavepoint(this::retypeColumn);
+        if (error != null && !isRequired()) {
+            hasUnconvertedRows = deferredTypes.keepType(table, to, !isUnknown, error);
         }
-        // The table has been emptied, and no row could return unless the column holds any text.
-        if (mapping.reloaded()
+    }
+
+    /** The table has been emptied, and no row could return unless its key's column holds any text. */
+    private boolean isRequired() {
+        return mapping.reloaded()
                 && !mapping.local().getColumn(from.name()).type().matches("text|character varying")
-                && mapping.table().getColumns(mapping.table().keyColumns()).contains(to)) {
-            throw error;
+                && mapping.table().getColumns(mapping.table().keyColumns()).contains(to);
+    }
+
+    /**
+     * Throws if one of {@code retypes} has failed and cannot be deferred, unless all that have failed succeed together. A view that
+     * joins two columns is invalid while only one has its new type.
+     */
+    static void retryTogether(Dialect dialect, List<ColumnRetype> retypes) throws SQLException {
+        List<ColumnRetype> failed =
+                retypes.stream().filter(retype -> retype.error != null).toList();
+        Optional<ColumnRetype> required =
+                failed.stream().filter(ColumnRetype::isRequired).findFirst();
+        if (required.isEmpty()) {
+            return;
         }
-        hasUnconvertedRows = deferredTypes.keepType(table, to, !isUnknown, error);
-        return false;
+        dialect.getUserTypes()
+                .getDeferredTypes()
+                .retypeTogether(
+                        failed.stream()
+                                .map(retype -> Map.entry(retype.table, retype.to.name()))
+                                .toList(),
+                        () -> {
+                            for (ColumnRetype retype : failed) {
+                                retype.retypeColumn();
+                                retype.error = null;
+                            }
+                        },
+                        requireNonNull(required.get().error));
+    }
+
+    /** Returns the column if its values may have been replaced by NULL, until the delivery's writes. */
+    Optional<Map.Entry<Table, Column>> findClearedColumn() {
+        return error == null && !keepsValues() ? Optional.of(Map.entry(mapping.table(), to)) : Optional.empty();
     }
 
     /** See {@link Migration#hasUnconvertedRows}. */
@@ -89,7 +127,7 @@ final class ColumnRetype {
         }
         // Outdated values may become equal, or have no equivalent in the new type.
         SchemaObjects.dropUniqueIndexes(dialect, table, to.name());
-        if (keepsValues()) {
+        if (keepsValues() || isRequired()) {
             retype.run();
             return;
         }

@@ -146,16 +146,7 @@ public final class Migration {
         } else if (stored != null) {
             dropUnreferencedIndexes(catalog);
         }
-        RetypedReferences references = RetypedReferences.convertValues(dialect, mappings);
-        for (Map.Entry<Integer, TableMapping> entry : mappingsByTable.entrySet()) {
-            TableMapping mapping = entry.getValue();
-            if (mapping.previous() != null && (mapping.isAltered() || restoredObjects)) {
-                TableMigration migration = new TableMigration(dialect, mapping, mapping.previous(), references);
-                unwrittenValuesByTable.put(entry.getKey(), migration.migrateTable(reloads, keys.getComparisons()));
-                hasUnconvertedRows |= migration.hasUnconvertedRows();
-                migration.getClearedColumns().forEach(column -> clearedColumns.add(Map.entry(mapping.table(), column)));
-            }
-        }
+        migrateColumns(mappingsByTable);
         for (int table : createdTables.stream().toArray()) {
             statements.createTable(schema.getTable(table));
         }
@@ -172,6 +163,24 @@ public final class Migration {
                 key -> createdTables.get(key.childTable())
                         && objects.isDeclarable(key, migrated)
                         && problems.isEmpty());
+    }
+
+    private void migrateColumns(Map<Integer, TableMapping> mappingsByTable) throws SQLException {
+        RetypedReferences references = RetypedReferences.convertValues(dialect, mappings);
+        List<ColumnRetype> retypes = new ArrayList<>();
+        for (Map.Entry<Integer, TableMapping> entry : mappingsByTable.entrySet()) {
+            TableMapping mapping = entry.getValue();
+            if (mapping.previous() != null && (mapping.isAltered() || restoredObjects)) {
+                TableMigration migration = new TableMigration(dialect, mapping, mapping.previous(), references);
+                unwrittenValuesByTable.put(entry.getKey(), migration.migrateTable(reloads, keys.getComparisons()));
+                retypes.addAll(migration.getRetypes());
+            }
+        }
+        ColumnRetype.retryTogether(dialect, retypes);
+        for (ColumnRetype retype : retypes) {
+            hasUnconvertedRows |= retype.hasUnconvertedRows();
+            retype.findClearedColumn().ifPresent(clearedColumns::add);
+        }
     }
 
     /** Waits for no reader, because the delivery does not depend on it. A problem makes the next retry repeat it. */
@@ -247,7 +256,7 @@ public final class Migration {
         }
     }
 
-    /** Omits keys and both ends of foreign keys, whose values and types must agree. */
+    /** Omits keys, by which rows are identified. */
     private void saveOriginalValues(LocalCatalog catalog, int tableIndex, TableMapping mapping) throws SQLException {
         if (mapping.reloaded() || !mapping.isRetyped()) {
             return;
@@ -257,18 +266,30 @@ public final class Migration {
         for (int index = 0; index < mapping.columns().size(); index++) {
             SchemaMapping.ColumnMapping column = mapping.columns().get(index);
             Column previous = column.previous();
-            if (previous != null
-                    && column.retyped()
-                    && Rounding.mayRound(previous, column.column())
-                    && local.findIndex(keyColumns, previous.name()) < 0
-                    && !schema.listComparedColumns(tableIndex).contains(index)) {
-                OriginalValues values = new OriginalValues(dialect, tableIndex, index);
-                values.saveValues(
-                        local,
-                        previous,
-                        mapping.listKeyColumns().stream()
-                                .map(SchemaMapping.ColumnMapping::expression)
-                                .toList());
+            if (previous == null
+                    || !column.retyped()
+                    || !Rounding.mayRound(previous, column.column())
+                    || local.findIndex(local.getPrimaryKey(), previous.name()) >= 0
+                    || mapping.listKeyColumns().contains(column)) {
+                continue;
+            }
+            boolean isCompared = local.findIndex(keyColumns, previous.name()) >= 0
+                    || schema.listComparedColumns(tableIndex).contains(index);
+            if (isCompared && !dialect.getUserTypes().getDeferredTypes().canRestoreReferences()) {
+                continue;
+            }
+            OriginalValues values = new OriginalValues(dialect, tableIndex, index);
+            values.saveValues(
+                    local,
+                    previous,
+                    mapping.listKeyColumns().stream()
+                            .map(SchemaMapping.ColumnMapping::expression)
+                            .toList());
+            if (isCompared) {
+                int columnIndex = index;
+                unconvertedValues.addOriginalReferences(
+                        values, () -> getReferenceChanges().requireParents(tableIndex, columnIndex));
+            } else {
                 unconvertedValues.addOriginalValues(values);
             }
         }

@@ -5,10 +5,13 @@ import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -77,6 +80,31 @@ public final class ReferenceChanges {
             }
         }
         return suspectKeys;
+    }
+
+    /** Throws if a row may lack its parent under a foreign key, of the source or local, that has the given column at either end. */
+    void requireParents(int tableIndex, int columnIndex) throws SQLException {
+        TableName table = dialect.getTableName(schema.getTable(tableIndex));
+        String column = schema.getTable(tableIndex).columns().get(columnIndex).name();
+        boolean hasOrphan = false;
+        for (ForeignKey key : schema.foreignKeys()) {
+            hasOrphan |= ((key.childTable() == tableIndex && key.childColumns().contains(columnIndex))
+                            || (key.parentTable() == tableIndex
+                                    && key.parentColumns().contains(columnIndex)))
+                    && mayHaveOrphan(key);
+        }
+        LocalCatalog catalog = dialect.readCatalog();
+        for (LocalForeignKey key : catalog.getForeignKeysFrom(table)) {
+            hasOrphan |= catalog.getTable(table).findIndex(key.childColumns(), column) >= 0
+                    && dialect.getBulkMode().hasOrphan(key);
+        }
+        for (LocalForeignKey key : catalog.getForeignKeysTo(table)) {
+            hasOrphan |= catalog.getTable(table).findIndex(key.parentColumns(), column) >= 0
+                    && dialect.getBulkMode().hasOrphan(key);
+        }
+        if (hasOrphan) {
+            throw RejectedWriteException.forOrphan(table);
+        }
     }
 
     /** Returns false if the migration has created the child table, or has added one of the columns as NULL. */

@@ -41,9 +41,8 @@ final class TableMigration {
     private final TableName name;
     private final RenamedColumnViews views;
     private final Map<Integer, String> unwrittenValues = new HashMap<>();
-    private final List<Column> clearedColumns = new ArrayList<>();
+    private final List<ColumnRetype> retypes = new ArrayList<>();
     private final RetypedReferences retypedReferences;
-    private boolean hasUnconvertedRows;
 
     TableMigration(Dialect dialect, TableMapping mapping, Table previous, RetypedReferences retypedReferences)
             throws SQLException {
@@ -103,14 +102,9 @@ final class TableMigration {
         return unwrittenValues;
     }
 
-    /** Returns the columns in which {@link #migrateTable} may have replaced values by NULL, until the delivery's writes. */
-    List<Column> getClearedColumns() {
-        return clearedColumns;
-    }
-
-    /** See {@link Migration#hasUnconvertedRows}. */
-    boolean hasUnconvertedRows() {
-        return hasUnconvertedRows;
+    /** Returns the changes of type that {@link #migrateTable} has attempted. */
+    List<ColumnRetype> getRetypes() {
+        return retypes;
     }
 
     /** Returns the columns of the primary key of {@code table}, and those at either end of its foreign keys. */
@@ -286,10 +280,8 @@ final class TableMigration {
                     columnMapping,
                     previousColumn,
                     retypedReferences.findPartialRetype(mapping.table(), column));
-            if (retype.retypeOrDefer()) {
-                clearedColumns.add(column);
-            }
-            hasUnconvertedRows |= retype.hasUnconvertedRows();
+            retype.retypeOrDefer();
+            retypes.add(retype);
         }
     }
 

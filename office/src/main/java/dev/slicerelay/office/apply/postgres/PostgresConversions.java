@@ -38,7 +38,7 @@ final class PostgresConversions {
             // With a time zone, the date of a midnight would depend on the session.
             return second.equals("date") ? "timestamp without time zone" : removePrecision(second);
         }
-        if (first.startsWith("time") && removePrecision(first).equals(removePrecision(second))) {
+        if (first.matches("(time|interval|numeric).*") && removePrecision(first).equals(removePrecision(second))) {
             return removePrecision(second);
         }
         return isNumber(first) && isNumber(second) ? "numeric" : "text";
@@ -50,7 +50,7 @@ final class PostgresConversions {
     }
 
     private static String removePrecision(String type) {
-        return type.replaceFirst("\\([-\\d,]+\\)", "");
+        return type.replaceFirst("\\([-\\d,]+\\)", "").replaceFirst("^interval[ a-z]+", "interval");
     }
 
     private static boolean isNumber(String type) {

@@ -10,6 +10,7 @@ import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.DeferredTypes;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,6 +97,37 @@ final class PostgresDeferredTypes implements DeferredTypes {
                         column);
     }
 
+    @Override
+    public void retypeTogether(
+            List<Map.Entry<TableName, String>> columns, SqlSession.SqlAction retype, SQLException cause)
+            throws SQLException {
+        TableRewrite rewrite = new TableRewrite(dialect);
+        List<String> definitions = new ArrayList<>();
+        for (String resource : List.of("postgres/column-policies", "postgres/column-views")) {
+            for (Map.Entry<TableName, String> column : columns) {
+                rewrite.requireNoMaterializedView(column.getKey(), column.getValue());
+                definitions.addAll(rewrite.dropObjects(resource, column.getKey(), column.getValue()));
+            }
+        }
+        for (Map.Entry<TableName, String> column : columns) {
+            unmarkColumn(column.getKey(), column.getValue());
+        }
+        retype.run();
+        for (String sql : definitions.reversed()) {
+            SQLException error = dialect.getTransactions()
+                    .runInSavepoint(() -> dialect.getSession().executeSql(sql));
+            if (error != null) {
+                throw new RejectedWriteException("a local view or policy is invalid with the new type of "
+                        + SqlText.joinEach(
+                                columns,
+                                " or ",
+                                column -> "column " + SqlText.quoteName(column.getValue()) + " of table "
+                                        + column.getKey())
+                        + ": " + dialect.describeError(error));
+            }
+        }
+    }
+
     /** Money is read through a cast, which an outdated value may fail. */
     @Override
     public boolean requestWiderType(Table table, Column column) {
@@ -104,6 +137,11 @@ final class PostgresDeferredTypes implements DeferredTypes {
     @Override
     public boolean canKeepPrecision(String localType, Column to) {
         return PostgresConversions.widensOnlyPrecision(localType, to.sqlType());
+    }
+
+    @Override
+    public boolean canRestoreReferences() {
+        return false;
     }
 
     @Override

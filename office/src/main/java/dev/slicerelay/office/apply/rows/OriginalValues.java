@@ -105,22 +105,29 @@ public final class OriginalValues {
         return Arrays.equals(delivered.finishRow(), valueImage);
     }
 
+    boolean hasAlteredRows() {
+        return !alteredIds.isEmpty();
+    }
+
     /** Returns whether the attempt must be repeated, with a type that also holds the original values. */
     boolean requestWiderType(BoundSchema schema) {
         Table table = schema.getTable(tableIndex).getTable();
-        return !alteredIds.isEmpty()
+        return hasAlteredRows()
                 && dialect.getUserTypes()
                         .getDeferredTypes()
                         .requestWiderType(table, table.columns().get(columnIndex));
     }
 
-    /** Writes the original values of the altered rows, except those that a local constraint refuses, and drops the copy. */
+    /** Writes the original values of the altered rows, except those that a local constraint refuses. */
     void restoreValues(BoundSchema schema) throws SQLException {
         for (List<Long> ids : alteredIds.stream()
                 .gather(Gatherers.windowFixed(MAX_IDS_PER_STATEMENT))
                 .toList()) {
             restoreRows(schema.getTable(tableIndex), ids);
         }
+    }
+
+    void dropCopy() throws SQLException {
         dialect.getSession().executeSql("DROP TABLE " + sqlName);
     }
 

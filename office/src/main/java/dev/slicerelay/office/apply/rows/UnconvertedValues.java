@@ -9,12 +9,15 @@ import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
@@ -25,6 +28,7 @@ import java.util.stream.LongStream;
 public final class UnconvertedValues {
     private final List<ConvertedColumn> columns = new ArrayList<>();
     private final List<OriginalValues> originals = new ArrayList<>();
+    private final Map<OriginalValues, SqlAction> referenceChecks = new LinkedHashMap<>();
 
     /** {@code keyHashes} is sorted, and identifies the rows that had a value before the conversion. */
     private record ConvertedColumn(int tableIndex, int columnIndex, long[] keyHashes) {}
@@ -38,6 +42,31 @@ public final class UnconvertedValues {
     /** Registers saved values, which {@link #saveEntries} restores. */
     public void addOriginalValues(OriginalValues values) {
         originals.add(values);
+    }
+
+    /** As {@link #addOriginalValues}, for one end of a foreign key. {@code requireParents} throws if that key has an orphan. */
+    public void addOriginalReferences(OriginalValues values, SqlAction requireParents) {
+        referenceChecks.put(values, requireParents);
+    }
+
+    /** Restores both ends, or neither. A reference stays converted if its parent has received that value from the source. */
+    private void restoreReferences(Dialect dialect, BoundSchema schema, PendingChanges pending) throws SQLException {
+        for (OriginalValues values : referenceChecks.keySet()) {
+            values.findAlteredRows(schema, pending);
+        }
+        if (referenceChecks.keySet().stream().anyMatch(OriginalValues::hasAlteredRows)) {
+            dialect.getTransactions().runInSavepoint(() -> {
+                for (OriginalValues values : referenceChecks.keySet()) {
+                    values.restoreValues(schema);
+                }
+                for (SqlAction check : referenceChecks.values()) {
+                    check.run();
+                }
+            });
+        }
+        for (OriginalValues values : referenceChecks.keySet()) {
+            values.dropCopy();
+        }
     }
 
     /** Visits the blocked change of each row that has lost a value. */
@@ -81,7 +110,9 @@ public final class UnconvertedValues {
         requestWiderTypes(dialect, schema, pending, writer);
         for (OriginalValues values : originals) {
             values.restoreValues(schema);
+            values.dropCopy();
         }
+        restoreReferences(dialect, schema, pending);
         for (ConvertedColumn column : columns) {
             BoundTable table = schema.getTable(column.tableIndex());
             boolean[] hasTable = new boolean[1];

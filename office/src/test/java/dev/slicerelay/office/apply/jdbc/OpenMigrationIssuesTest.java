@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The known issues of migrations at a PostgreSQL office. */
 class OpenMigrationIssuesTest {
@@ -83,6 +85,33 @@ class OpenMigrationIssuesTest {
         KnownIssue.expectFailure(
                 "A local object stops an office when a key gets a type to which its values cannot be converted",
                 () -> assertThat(error).isNull());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ON task.shift_id = shift.shift_id", "USING (shift_id)"})
+    void viewThatJoinsOnAKeyFollowsATypeThatHasNoEquivalentValues(String condition) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "shift#3: shift_id integer", "task#4: id integer; shift_id integer > shift.shift_id"));
+        office.reconcileRows("shift|1", "task|7|1");
+        office.executeSql(
+                "CREATE VIEW plan AS SELECT id, shift.shift_id FROM task JOIN shift " + condition,
+                "CREATE VIEW report AS SELECT plan.* FROM plan JOIN task USING (shift_id, id)",
+                "GRANT SELECT ON report TO PUBLIC",
+                "CREATE POLICY has_shift ON task USING (shift_id IN (SELECT shift_id FROM shift))");
+        String uuid = "00000000-0000-0000-0000-000000000001";
+
+        office.setSchema(TestSchemas.parseSchema(
+                "shift#3: shift_id uuid", "task#4: id integer; shift_id uuid > shift.shift_id"));
+        office.reconcileRows("shift|" + uuid, "task|7|" + uuid);
+
+        assertThat(office.queryRows("SELECT *, has_table_privilege('public', 'report', 'SELECT') FROM report"))
+                .containsExactly("7|" + uuid + "|t");
+        assertThat(office.queryRows("SELECT polname FROM pg_policy")).containsExactly("has_shift");
+        assertThat(office.queryRows("SELECT contype FROM pg_constraint WHERE conrelid = 'task'::regclass"))
+                .containsExactlyInAnyOrder("p", "f");
+        assertThat(office.listExceptions()).isEmpty();
+        office.restartOffice();
+        assertThat(office.reconcileRows("shift|" + uuid, "task|7|" + uuid)).isZero();
     }
 
     private List<Warning.Kind> listWarningKinds() {

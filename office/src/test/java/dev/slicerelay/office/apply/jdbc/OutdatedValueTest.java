@@ -8,6 +8,7 @@ import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
@@ -18,18 +19,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutdatedValueTest extends OfficeTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            numeric(10,2)               | 19.99               | integer                | 1999       | 19.99
-            double precision            | 0.1234567890123456  | numeric(10,2)          | 12.35      | 0.123456789012345[56]9?
-            numeric                     | 1.005               | numeric(10,2)          | 1.01       | 1.005
-            text                        | 19.99               | bigint                 | 1999       | 19.99
-            integer                     | 5                   | boolean                | f          | 5
-            timestamp without time zone | 2024-02-29 23:30:00 | date                   | 2024-02-29 | 2024-02-29.23:30:00.*
-            timestamp with time zone    | 2024-02-29 23:30:00+00 | date                | 2024-03-01 | 2024-02-29.23:30:00.*
-            timestamp without time zone | 2024-02-29 23:30:00 | time without time zone | 23:30:00   | 2024-02-29.23:30:00.*
-            time without time zone      | 10:00:00.4          | time(0) without time zone | 10:00:00 | 10:00:00.40*
+            numeric(10,2)               | 19.99               | integer                | 1999       | 19.99 | 20
+            double precision            | 0.1234567890123456  | numeric(10,2)          | 12.35      | 0.123456789012345[56]9? |
+            numeric                     | 1.005               | numeric(10,2)          | 1.01       | 1.005 |
+            text                        | 19.99               | bigint                 | 1999       | 19.99 | 20
+            integer                     | 5                   | boolean                | f          | 5     | t
+            timestamp without time zone | 2024-02-29 23:30:00 | date                   | 2024-02-29 | 2024-02-29.23:30:00.* | 2024-02-29
+            timestamp with time zone    | 2024-02-29 23:30:00+00 | date                | 2024-03-01 | 2024-02-29.23:30:00.* | 2024-02-29
+            timestamp without time zone | 2024-02-29 23:30:00 | time without time zone | 23:30:00   | 2024-02-29.23:30:00.* | 23:30:00
+            time without time zone      | 10:00:00.4          | time(0) without time zone | 10:00:00 | 10:00:00.40* |
+            interval                    | 1 day 02:00:00      | interval day           | 2 days     | 1 day 02:00:00 |
+            interval                    | -100:00:00.4        | interval(0)            | -100:00:00 | -100:00:00.4 |
+            numeric[]                   | {1.005}             | numeric(10,2)[]        | {1.01}     | .1.005. |
             """)
     void retainedRowKeepsAValueThatTheNewTypeWouldRound(
-            String oldType, String oldValue, String newType, String newValue, String expectedPattern)
+            String oldType,
+            String oldValue,
+            String newType,
+            String newValue,
+            String expectedPattern,
+            @Nullable String roundedValue)
             throws SQLException {
         migrateTable("item: id integer; cost " + oldType, "item|1|" + oldValue, "item|2|" + oldValue);
         addNote();
@@ -40,7 +49,7 @@ class OutdatedValueTest extends OfficeTestBase {
         office.getDatabase().storeFreshness(Instant.now());
         office.deliverChanges("+item|3|" + newValue);
 
-        assertOriginalValue("SELECT price FROM item WHERE id = 2", newType, expectedPattern);
+        assertOriginalValue("SELECT price FROM item WHERE id = 2", expectedPattern, roundedValue);
         assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
         office.executeSql("DELETE FROM note");
         office.retryExceptions();
@@ -90,10 +99,27 @@ class OutdatedValueTest extends OfficeTestBase {
 
         migrateTable("item: id integer; cost integer; size integer", "item|1|1999|1", "item|2|20|1", "item|3|19|1");
 
-        assertOriginalValue("SELECT cost FROM item WHERE id = 1", "integer", "19[.]99");
+        assertOriginalValue("SELECT cost FROM item WHERE id = 1", "19[.]99", "20");
         assertThat(office.queryRows("SELECT cost FROM item WHERE id <> 1 ORDER BY id"))
                 .containsExactly("20", "19");
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|1", "PARKED item|2");
+    }
+
+    @Test
+    void strictColumnKeepsItsAffinityBesideARetainedValue() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL has no STRICT tables");
+        office.executeSql("CREATE TABLE item (id integer PRIMARY KEY, cost real) STRICT");
+        migrateTable("item: id integer; cost numeric(10,2)", "item|1|19.99", "item|2|19.99");
+        addNote();
+
+        migrateTable("item: id integer; cost integer", "item|1|1999");
+
+        assertThat(office.queryRows("SELECT cost FROM item ORDER BY id")).containsExactly("1999", "19.99");
+        List<String> matches = office.queryRows("SELECT id FROM item WHERE cost = '1999'");
+        assertThat(matches).isSubsetOf("1");
+        KnownIssue.expectFailure(
+                "A column of a STRICT table loses its affinity",
+                () -> assertThat(matches).containsExactly("1"));
     }
 
     @Test
@@ -194,8 +220,46 @@ class OutdatedValueTest extends OfficeTestBase {
         office.reconcileRows("tax|1|725");
 
         String rate = office.queryRows("SELECT rate FROM item").getFirst();
+        if (engine == Engine.SQLITE) {
+            assertThat(rate).isEqualTo("7.25");
+            return;
+        }
+        assertThat(rate).isIn("7", "7.25", "725");
         KnownIssue.expectFailure(
                 "A retained key or reference is rounded", () -> assertThat(rate).isIn("7.25", "725"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            numeric(10,2)               | 7.25                | integer | 725        | 7.25
+            numeric(10,2)               | 7.25                | integer | 7          | 7
+            timestamp without time zone | 2024-02-29 23:30:00 | date    | 2024-03-01 | 2024-02-29T23:30:00.000000
+            timestamp without time zone | 2024-02-29 23:30:00 | date    | 2024-02-29 | 2024-02-29
+            """)
+    void retainedReferenceIsRoundedOnlyWithItsParent(
+            String oldType, String oldValue, String newType, String newValue, String expected) throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "a PostgreSQL column has one type");
+        office.setSchema(TestSchemas.parseSchema(
+                "tax: id integer; rate " + oldType + " unique", "item: id integer; rate " + oldType + " > tax.rate"));
+        office.reconcileRows("tax|1|" + oldValue, "item|1|" + oldValue, "item|2|" + oldValue);
+        addNote();
+        String[] rows = {"tax|1|" + newValue, "item|1|" + newValue};
+
+        office.setSchema(TestSchemas.parseSchema(
+                "tax: id integer; rate " + newType + " unique", "item: id integer; rate " + newType + " > tax.rate"));
+        office.reconcileRows(rows);
+        office.retryExceptions();
+        office.restartOffice();
+        office.retryExceptions();
+
+        assertThat(office.queryRows("SELECT rate FROM item JOIN tax USING (rate)"))
+                .containsExactly(expected, expected);
+        assertThat(office.reconcileRows(rows)).isZero();
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT rate FROM item JOIN tax USING (rate)"))
+                .containsExactly(newValue);
     }
 
     @Test
@@ -246,12 +310,14 @@ class OutdatedValueTest extends OfficeTestBase {
                 .containsExactly("1");
     }
 
-    /** PostgreSQL keeps the value only if {@code newType} has a precision that its column can omit. */
-    private void assertOriginalValue(String query, String newType, String expectedPattern) throws SQLException {
+    /** {@code roundedValue} is the known wrong value in PostgreSQL, or null if the column can omit the new type's precision. */
+    private void assertOriginalValue(String query, String expectedPattern, @Nullable String roundedValue)
+            throws SQLException {
         String value = office.queryRows(query).getFirst();
-        if (engine == Engine.SQLITE || newType.contains("(")) {
+        if (engine == Engine.SQLITE || roundedValue == null) {
             assertThat(value).matches(expectedPattern);
         } else {
+            assertThat(value).matches(expectedPattern + "|" + roundedValue);
             KnownIssue.expectFailure(
                     "A retained value is rounded", () -> assertThat(value).matches(expectedPattern));
         }
