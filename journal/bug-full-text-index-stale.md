@@ -13,4 +13,10 @@ That error now parks the row. An index without external content, or with the app
 **Test.** In `ColumnDependentsTest`: `fullTextIndexLosesTheWordsOfADroppedColumn`, `fullTextIndexFindsConvertedValues`,
 `inconsistentFullTextIndexParksOnlyItsRows`.
 
-`fullTextIndexWithoutAContentTableLosesTheWordsOfADroppedColumn` is expected to fail: nothing tells which column such an index has.
+**Without external content.** Only the table's update triggers tell what such an index contains. `FullTextTriggers` keeps those of their
+statements that write the index, and the migration changes the values by an `UPDATE`. A change of type then writes the table three times.
+Running the delete and insert triggers instead was rejected, because it would lose the index's other columns.
+`updateTriggerMaintainsOnlyItsFullTextIndexDuringAMigration` and `fullTextTriggerCannotPreventAConversion` cover it.
+
+**Open.** `fullTextIndexWithoutAContentTableLosesTheWordsOfADroppedColumn` is expected to fail. Its table has no update trigger, so nothing
+tells how to remove an entry, and each ordinary update leaves that index stale too. The office cannot run an application's tokenizer at all.

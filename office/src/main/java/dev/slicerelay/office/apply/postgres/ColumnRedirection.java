@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
-import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -40,12 +39,13 @@ record ColumnRedirection(Dialect dialect, TableName table, String temporaryName,
     }
 
     private void recreateObjects(String column, List<String> queries) throws SQLException {
+        ColumnAliases aliases = new ColumnAliases(dialect.getSession(), table);
         List<String> definitions = new ArrayList<>();
         for (String query : queries) {
             definitions.addAll(new TableRewrite(dialect).dropObjects("postgres/" + query, table, column));
         }
         for (String sql : definitions.reversed()) {
-            dialect.getSession().executeSql(sql.replace(temporaryName, SqlText.quoteName(targetName)));
+            dialect.getSession().executeSql(aliases.redirectColumn(sql, temporaryName, targetName));
         }
     }
 }

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.postgresql.PGConnection;
@@ -198,15 +199,17 @@ final class TableRewrite {
 
     /** Creates the views on {@code column} again, and {@code view} with {@code targetColumn} in its place. */
     void redirectView(TableName table, String column, String targetColumn, String view) throws SQLException {
-        runSuspended(
-                () -> {},
-                readObjects("postgres/column-views", table.toSql(), column).stream()
-                        .map(object -> object.suspendSql().equals(DROP_VIEW + view)
-                                ? new SuspendedObject(
-                                        object.suspendSql(),
-                                        object.restoreSql().replace(column, SqlText.quoteName(targetColumn)))
-                                : object)
-                        .toList());
+        List<SuspendedObject> views = new ArrayList<>();
+        for (SuspendedObject object : readObjects("postgres/column-views", table.toSql(), column)) {
+            views.add(
+                    object.suspendSql().equals(DROP_VIEW + view)
+                            ? new SuspendedObject(
+                                    object.suspendSql(),
+                                    new ColumnAliases(session, table)
+                                            .redirectColumn(object.restoreSql(), column, targetColumn))
+                            : object);
+        }
+        runSuspended(() -> {}, views);
     }
 
     /** Drops the objects that the query in {@code resource} returns for {@code column}. Returns the statements that restore them. */

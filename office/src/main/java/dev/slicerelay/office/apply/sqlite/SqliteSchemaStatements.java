@@ -96,6 +96,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     @Override
     public void renameColumn(TableName table, String from, String to) throws SQLException {
         new FullTextContent(dialect).interposeViews(table, from);
+        new JoinAliases(dialect, table).interposeSubqueries(from);
         runRename(() -> super.renameColumn(table, from, to));
     }
 
@@ -196,10 +197,11 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 && SqliteDialect.NAME_ORDER.compare(key.getFirst(), column.name()) == 0) {
             preventRowidChange(table, definition, column.name(), expression);
         }
+        boolean isUpdated = new FullTextTriggers(dialect, table).tryConversion(column, expression);
         rebuildTable(
                 table,
                 definition,
-                name -> SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
+                name -> !isUpdated && SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
                         ? expression
                         : SqlText.quoteName(name));
         new FullTextContent(dialect).rebuildIndexes(table, column.name());
@@ -233,7 +235,8 @@ final class SqliteSchemaStatements extends SchemaStatements {
     /** Gives a column of a STRICT table the type ANY if it refuses a value. Its stored records stay valid. */
     @Override
     public void runRestoringUpdate(TableName table, String columnName, SqlAction update) throws SQLException {
-        SqlAction restore = () -> runWithoutTriggers(table, () -> runWithPragma("ignore_check_constraints", update));
+        SqlAction restore = () ->
+                new FullTextTriggers(dialect, table).runUpdate(() -> runWithPragma("ignore_check_constraints", update));
         SqliteTableDefinition definition = readDefinition(table);
         if (!definition.isStrict()) {
             restore.run();
@@ -247,13 +250,9 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     @Override
     public boolean hasDeleteTrigger(TableName table) throws SQLException {
-        return session.queryList(
-                        "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
-                        result -> "DELETE"
-                                .equals(SqliteTableDefinition.findFirstKeyword(
-                                        result.getString(1), List.of("DELETE", "INSERT", "UPDATE"))),
-                        table.name())
-                .contains(true);
+        List<String> events = List.of("DELETE", "INSERT", "UPDATE");
+        return readTriggers(table).stream()
+                .anyMatch(entry -> "DELETE".equals(SqliteTableDefinition.findFirstKeyword(entry.getValue(), events)));
     }
 
     @Override
@@ -359,6 +358,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         for (String index : session.queryList(sql, result -> result.getString(1), table.name(), columnName)) {
             session.executeSql("DROP INDEX " + SqlText.quoteName(index));
         }
+        new JoinAliases(dialect, table).interposeSubqueries(columnName);
         List<String> quotedStringObjects = listObjectsWithQuotedStrings();
         PlaceholderCollations.runWithCollations(session, () -> super.dropColumn(table, columnName));
         for (String object : listObjectsWithQuotedStrings()) {
@@ -394,9 +394,8 @@ final class SqliteSchemaStatements extends SchemaStatements {
     /** Later inserts omit the column, and would store its initial value. */
     @Override
     public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
-        runWithoutTriggers(
-                table,
-                () -> runWithPragma("ignore_check_constraints", () -> {
+        new FullTextTriggers(dialect, table)
+                .runUpdate(() -> runWithPragma("ignore_check_constraints", () -> {
                     updateToNull(table, columnName, condition);
                     // A record that predates the column has its value only from the default.
                     String column = SqlText.quoteName(columnName);
@@ -445,12 +444,17 @@ final class SqliteSchemaStatements extends SchemaStatements {
         triggers.restoreTriggers();
     }
 
-    @Override
-    public void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
-        List<Map.Entry<String, String>> triggers = session.queryList(
+    /** Returns the name and definition of each trigger of {@code table}. */
+    List<Map.Entry<String, String>> readTriggers(TableName table) throws SQLException {
+        return session.queryList(
                 "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE ORDER BY rowid",
                 result -> Map.entry(result.getString(1), result.getString(2)),
                 table.name());
+    }
+
+    @Override
+    public void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
+        List<Map.Entry<String, String>> triggers = readTriggers(table);
         for (Map.Entry<String, String> trigger : triggers) {
             session.executeSql("DROP TRIGGER " + SqlText.quoteName(trigger.getKey()));
         }
@@ -551,7 +555,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         }
     }
 
-    private void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
+    void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
             throws SQLException {
         PlaceholderCollations.runWithCollations(session, () -> replaceTable(table, definition, expressionOf));
     }

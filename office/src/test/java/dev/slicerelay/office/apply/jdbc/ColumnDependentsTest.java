@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local triggers, indexes, types and references keep working when a replicated column changes. */
@@ -129,6 +130,58 @@ class ColumnDependentsTest extends OfficeTestBase {
                 () -> assertThat(matches).isEmpty());
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            fts5(body)             | UPDATE search SET body = new.body WHERE rowid = old.id
+            fts5(body)             | INSERT OR REPLACE INTO [Search] (rowid, body) SELECT id, body FROM item WHERE id = new.id
+            fts4(body)             | DELETE FROM search WHERE rowid = old.id; INSERT INTO search (rowid, body) VALUES (new.id, new.body)
+            fts5(body, content='') | INSERT INTO search (search, rowid, body) VALUES ('delete', old.id, old.body), (NULL, new.id, new.body)
+            """)
+    void updateTriggerMaintainsOnlyItsFullTextIndexDuringAMigration(String module, String statements)
+            throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        migrateTable("item: id integer; body text", "item|1|001", "item|2|002", "item|3|7.5");
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING " + module,
+                "INSERT INTO search (rowid, body) SELECT id, body FROM item",
+                "CREATE TABLE note (id integer REFERENCES item)",
+                "INSERT INTO note VALUES (3)",
+                "CREATE TRIGGER index_update AFTER UPDATE OF body ON item WHEN old.body IS NOT new.body BEGIN "
+                        + statements + "; INSERT INTO note VALUES (new.id); END");
+        String query = "SELECT rowid FROM search WHERE search MATCH ";
+
+        migrateTable("item: id integer; code integer", "item|1|1", "item|2|2");
+
+        assertThat(office.queryRows(query + "'2 OR 7'")).containsExactly("2", "3");
+        assertThat(office.queryRows(query + "'002 OR 8'")).isEmpty();
+
+        migrateTable("item: id integer; code numeric(10,2)", "item|1|1.00", "item|2|2.00");
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|1", "2|2", "3|7.5");
+        migrateTable("item: id integer", "item|1", "item|2");
+
+        assertThat(office.queryRows(query + "'0 OR 1 OR 2 OR 5 OR 7'")).isEmpty();
+        assertThat(office.queryRows("SELECT id FROM note")).containsExactly("3");
+        office.executeSql("INSERT INTO search (search) VALUES ('integrity-check')");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"new.body", "application_function(new.body)", "RAISE(ROLLBACK, 'refused')", "RAISE(IGNORE)"})
+    void fullTextTriggerCannotPreventAConversion(String value) throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        migrateTable("item: id integer; body integer; size integer", "item|7|1|3");
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING fts5(body)",
+                "CREATE VIEW sizes AS SELECT size FROM item",
+                "CREATE TRIGGER index_update BEFORE UPDATE ON item BEGIN INSERT INTO search VALUES (" + value
+                        + "); END");
+
+        migrateTable("item: id text; body text", "item|7|1");
+
+        assertThat(office.queryRows("SELECT quote(id), quote(body), size FROM item"))
+                .containsExactly("'7'|'1'|null");
+    }
+
     @Test
     void inconsistentFullTextIndexParksOnlyItsRows() throws SQLException {
         createFullTextIndex();
@@ -235,25 +288,103 @@ class ColumnDependentsTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT * FROM log")).containsExactly("7");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, name FROM item JOIN label USING (size)",
+                "SELECT * FROM item JOIN label USING (size)",
+                "SELECT * FROM label NATURAL LEFT JOIN item",
+                "SELECT i.*, size AS item, ' item item(a, b, c) FROM item ' AS literal FROM label FULL JOIN item AS i USING (\"size\")",
+                "SELECT item.id, item.size FROM (item JOIN item other USING (id, size)), label",
+                "WITH sizes AS (SELECT size FROM item) SELECT count(*) FROM sizes JOIN label USING (size)"
+            })
+    void viewThatJoinsWithUsingFollowsARename(String query) throws SQLException {
+        migrateTable("item: id integer; size integer; depth integer", "item|1|3|4", "item|2|4|3");
+        createUsingView();
+        office.executeSql("CREATE VIEW report AS " + query);
+        List<String> expected = office.queryRows("SELECT * FROM report");
+
+        for (String columns :
+                List.of("width integer; depth", "width integer; size", "size integer; width", "depth integer; size")) {
+            migrateTable("item: id integer; " + columns + " integer", "item|1|3|4", "item|2|4|3");
+
+            assertThat(office.queryRows("SELECT * FROM report")).containsExactlyInAnyOrderElementsOf(expected);
+        }
+        migrateTable("article: code bigint; length bigint; size integer", "article|1|3|4", "article|2|4|3");
+        assertThat(office.queryRows("SELECT * FROM report")).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
     @Test
-    void viewThatJoinsWithUsingFollowsARename() throws SQLException {
-        assumeTrue(engine == Engine.SQLITE, "PostgreSQL renames the column");
-        migrateTable("item: id integer; size integer", "item|1|3");
+    void viewThatJoinsWithUsingFollowsRenamesInBothTables() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "kind: kind_id integer; name text", "item: id integer; kind_id integer > kind.kind_id; body text"));
+        office.reconcileRows("kind|3|small", "kind|4|large", "item|1|3|a");
+        office.executeSql("CREATE VIEW report AS SELECT id, kind_id, name FROM item JOIN kind USING (kind_id)");
+
+        office.setSchema(
+                TestSchemas.parseSchema("kind: id integer; name text", "item: id integer; kind integer > kind.id"));
+        office.reconcileRows("kind|3|small", "kind|4|large", "item|1|4");
+
+        assertThat(office.queryRows("SELECT id, kind_id, name FROM report")).containsExactly("1|4|large");
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|4");
+    }
+
+    @Test
+    void triggerThatJoinsWithUsingFollowsARename() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL edits no function");
+        migrateTable("item: id integer; size integer", "item|1|4");
+        createUsingView();
+        office.executeSql(
+                "ALTER TABLE item ADD label_name text",
+                "CREATE INDEX by_size ON item (size)",
+                "CREATE TRIGGER copy_name AFTER INSERT ON item BEGIN DELETE FROM item WHERE false; UPDATE item SET label_name ="
+                        + " (SELECT name FROM main.item i INDEXED BY by_size JOIN label USING (size) WHERE i.rowid = item.id) WHERE size = new.size; END");
+
+        migrateTable("item: id integer; width integer", "item|1|4", "item|2|3");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|4|null", "2|3|small");
+    }
+
+    @Test
+    void naturalJoinMatchesNoRowAfterTheDropOfItsColumn() throws SQLException {
+        migrateTable("item: id integer; size integer", "item|1|4");
+        createUsingView();
+        office.executeSql(
+                "DROP VIEW labeled_item", "CREATE VIEW report AS SELECT id, name FROM item NATURAL JOIN label");
+
+        migrateTable("item: id integer", "item|1");
+
+        assertThat(office.queryRows("SELECT * FROM report")).isEmpty();
+    }
+
+    @Test
+    void viewThatJoinsWithUsingReturnsToItsNameAfterASwap() throws SQLException {
+        migrateTable("item: id integer; size integer; new_size bigint", "item|1|4|3");
         createUsingView();
 
-        Throwable error = catchThrowable(() -> migrateTable("item: id integer; width integer", "item|1|3"));
+        migrateTable("item: id integer; old_size integer; size bigint", "item|1|4|3");
+        migrateTable("item: id integer; size#3 bigint", "item|1|3");
 
-        if (error != null) {
-            assertThat(error).hasMessageContaining("USING clause");
-        }
-        KnownIssue.expectFailure(
-                "A view with USING does not follow its column",
-                () -> assertThat(error).isNull());
+        assertThat(office.queryRows("SELECT * FROM labeled_item")).containsExactly("1|small");
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|3");
+    }
+
+    @Test
+    void viewThatJoinsAnotherViewWithUsingFollowsARename() throws SQLException {
+        migrateTable("item: id integer; size integer", "item|1|3", "item|2|4");
+        createUsingView();
+        office.executeSql(
+                "CREATE VIEW items AS SELECT * FROM item",
+                "CREATE VIEW sizes AS SELECT id, size FROM items",
+                "CREATE VIEW report AS SELECT id, name FROM sizes JOIN label USING (size)");
+
+        migrateTable("item: id integer; width integer", "item|1|3", "item|2|4");
+
+        assertThat(office.queryRows("SELECT * FROM report")).containsExactly("1|small");
     }
 
     @Test
     void viewThatJoinsWithUsingFollowsAReplacedReference() throws SQLException {
-        assumeTrue(engine == Engine.POSTGRES, "SQLite refuses the rename");
         office.setSchema(TestSchemas.parseSchema(
                 "kind: id bigint", "item: id integer; size integer; new_size bigint > kind.id"));
         office.reconcileRows("kind|3", "item|1|3|3");
@@ -262,10 +393,52 @@ class ColumnDependentsTest extends OfficeTestBase {
         office.setSchema(TestSchemas.parseSchema("kind: id bigint", "item: id integer; size#3 bigint > kind.id"));
         office.reconcileRows("kind|3", "item|1|3");
 
-        List<String> rows = office.queryRows("SELECT * FROM labeled_item");
-        KnownIssue.expectFailure(
-                "A view with USING does not follow its column",
-                () -> assertThat(rows).containsExactly("1|small"));
+        assertThat(office.queryRows("SELECT * FROM labeled_item")).containsExactly("1|small");
+    }
+
+    @Test
+    void viewWithARowidOrAJoinAliasFollowsAReplacedReference() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "kind: id bigint", "item: id integer; size integer; new_size bigint > kind.id"));
+        office.reconcileRows("kind|3", "item|1|3|3");
+        createUsingView();
+        office.executeSql(
+                engine == Engine.SQLITE
+                        ? "CREATE VIEW report AS SELECT item.rowid AS number, * FROM item JOIN label USING (size)"
+                        : "CREATE VIEW report AS SELECT j.id, j.name FROM (item JOIN label USING (size)) j (width, id, other, name)");
+        office.setSchema(TestSchemas.parseSchema("kind: id bigint", "item: id integer; size#3 bigint > kind.id"));
+
+        Throwable error = catchThrowable(() -> office.reconcileRows("kind|3", "item|1|3"));
+
+        if (error != null) {
+            assertThat(error).hasMessageContaining("USING clause of VIEW report");
+        }
+        List<String> rows = office.queryRows("SELECT id, name FROM report");
+        assertThat(rows).isSubsetOf("1|small");
+        KnownIssue.expectFailure("Some views with USING do not follow their column", () -> {
+            assertThat(error).isNull();
+            assertThat(rows).containsExactly("1|small");
+        });
+    }
+
+    @Test
+    void viewThatJoinsWithUsingKeepsItsColumnsWhenAGeneratedOneIsCreatedAgain() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("kind: id bigint", "item: id integer; size integer"));
+        office.reconcileRows("kind|3", "item|1|3");
+        createUsingView();
+        office.executeSql(
+                "ALTER TABLE item ADD twice bigint GENERATED ALWAYS AS (size * 2)"
+                        + (engine == Engine.SQLITE ? "" : " STORED"),
+                "ALTER TABLE item ADD stock bigint DEFAULT 9",
+                "CREATE VIEW report AS SELECT id, size, twice, stock, name FROM item JOIN label USING (size)");
+        office.setSchema(TestSchemas.parseSchema(
+                "kind: id bigint", "item: id integer; size integer; new_size bigint > kind.id"));
+        office.reconcileRows("kind|3", "item|1|3|3");
+
+        office.setSchema(TestSchemas.parseSchema("kind: id bigint", "item: id integer; size#3 bigint > kind.id"));
+        office.reconcileRows("kind|3", "item|1|3");
+
+        assertThat(office.queryRows("SELECT * FROM report")).containsExactly("1|3|6|9|small");
     }
 
     @Test
