@@ -1,11 +1,11 @@
 -- A publisher polls several times a second, so pg_stat_activity shows that a relay is up without any write.
--- The times are NULL for another role's backend, which leaves the periodic update of the row.
+-- The times are NULL for another role's backend, and under a default role, which leaves the update of the row every 10 seconds.
 -- Each test compares a time with the present only, in both directions, because the clock may have stepped since.
 WITH relay AS MATERIALIZED (
     SELECT r.*, EXISTS (
         SELECT FROM pg_stat_activity a
         WHERE a.pid = r.backend_pid AND a.datname = current_database() AND CASE WHEN a.state_change IS NULL OR r.backend_start IS NULL
-            THEN abs(extract(epoch FROM now() - r.updated_at)) < 90
+            THEN abs(extract(epoch FROM now() - r.updated_at)) < 20
             ELSE a.backend_start = r.backend_start AND abs(extract(epoch FROM now() - a.state_change)) < 5 END) AS up
     FROM slicerelay.relay_state r
 ), office AS (

@@ -14,11 +14,13 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.transport.RelayServer;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -203,6 +205,29 @@ final class StatePublisherTest {
         assertThat(OfficeWaiter.waitForOffices(source, List.of(), Duration.ofMillis(500), _ -> {})
                         .pending())
                 .containsExactly("1");
+    }
+
+    @Test
+    void frozenRelayWhoseActivityIsHiddenIsDownOnceItMissesItsUpdates() throws Exception {
+        try (Connection backend = database.connect()) {
+            simulateRelay(backend);
+            database.execute("UPDATE slicerelay.relay_state SET updated_at = now() - interval '30 seconds'");
+
+            assertThat(FleetStatus.read(source).relays())
+                    .extracting(RelayStatus::state)
+                    .containsExactly(RelayStatus.State.DOWN);
+        }
+    }
+
+    /** Replaces the publisher with {@code backend}, as a relay whose role cannot see its own activity. */
+    private void simulateRelay(Connection backend) throws SQLException {
+        publisher.close();
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        !FleetStatus.read(source).relays().getFirst().state().equals(RelayStatus.State.READY));
+        Sql.executeUpdate(
+                backend,
+                "UPDATE slicerelay.relay_state SET backend_pid = pg_backend_pid(), backend_start = NULL, updated_at = now()");
     }
 
     @Test
