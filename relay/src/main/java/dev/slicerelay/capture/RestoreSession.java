@@ -79,6 +79,10 @@ final class RestoreSession {
         if (target.replacesMostTablesOf(bindings)) {
             requireAccepted(snapshot);
         }
+        if (target.replacesMostTablesOf(activeBindings)
+                && Sql.queryLong(snapshot, "SELECT count(to_regclass('slicerelay.credential'))") > 0) {
+            Sql.executeUpdate(snapshot, getStatement("suspend-restored-offices.sql"), target.bindings());
+        }
     }
 
     /** As {@link #requireNoRestore}, but uses only the stored evidence, and writes nothing. */

@@ -133,6 +133,16 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     @Override
+    public boolean mayHaveLostPosition(Message.Hello hello) {
+        Position position = hello.report().position();
+        Readiness.Confirmation confirmation = readiness.getConfirmation();
+        return confirmation == null
+                ? !position.equals(Position.NONE)
+                : !confirmation.history().containsPosition(position)
+                        && !confirmation.history().supersedesPosition(position, hello.acceptedMicros());
+    }
+
+    @Override
     public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
         CompletableFuture<ComparisonSession> request = comparisonRequests.get(hello.officeId());
         if (request != null

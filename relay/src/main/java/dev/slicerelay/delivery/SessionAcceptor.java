@@ -19,6 +19,11 @@ public interface SessionAcceptor {
     /** Returns the {@link Message.Welcome#relayId} of all sessions. */
     long getRelayId();
 
+    /** Returns whether the office may have applied changes that the source has lost, without an {@code accept-history} since. */
+    default boolean mayHaveLostPosition(Message.Hello hello) {
+        return false;
+    }
+
     /** Starts a session, which sends the welcome or a rejection. Called on the thread that owns {@code link}. */
     Link.Listener openSession(Message.Hello hello, Grant grant, Link link);
 }

@@ -46,6 +46,7 @@ public final class RelayNode implements AutoCloseable {
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
     private static final String SPILL_DIRECTORY = "spill";
     private static final String CREDENTIALS_DIRECTORY = "credentials";
+    private static final String RULES_FILE = "saved-rules";
     private static final String PAUSES_FILE = "pauses";
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -110,7 +111,8 @@ public final class RelayNode implements AutoCloseable {
                 new PostgresFeedSource.Options(
                         advertised.toString(),
                         options.journalRetention(),
-                        options.dataDirectory().resolve(SPILL_DIRECTORY))));
+                        options.dataDirectory().resolve(SPILL_DIRECTORY),
+                        options.dataDirectory().resolve(RULES_FILE))));
         ChangeFeed feed = feedThread.getFeed();
         replica.setCheckpointListener(feed::setDurablePosition);
         CapacityMonitor capacity = addResource(new CapacityMonitor(

@@ -9,8 +9,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 
@@ -67,6 +69,37 @@ public final class RulesFile {
     /** Returns the text that was parsed. */
     public String getText() {
         return text;
+    }
+
+    /** Returns false if {@code other} has each entry of this file that selects rows, and no further one that withholds data. */
+    public boolean maySendMoreThan(RulesFile other) {
+        return !other.listSelections().containsAll(listSelections())
+                || !listRestrictions().containsAll(other.listRestrictions());
+    }
+
+    private Set<List<?>> listSelections() {
+        Set<List<?>> selections = new HashSet<>();
+        selections.add(List.of(officesTable.text()));
+        entries.forEach(entry -> selections.add(List.of(
+                entry.table.text(),
+                entry.selector,
+                entry.argument.text(),
+                listTexts(entry.via),
+                Where.getSql(entry.where))));
+        references.stream().filter(ReferenceEntry::follows).forEach(entry -> selections.add(entry.listFields()));
+        return selections;
+    }
+
+    private Set<List<?>> listRestrictions() {
+        Set<List<?>> restrictions = new HashSet<>();
+        exclusions.forEach(entry ->
+                restrictions.add(List.of(entry.table.text(), entry.kind, Set.copyOf(listTexts(entry.columns)))));
+        references.stream().filter(entry -> !entry.follows).forEach(entry -> restrictions.add(entry.listFields()));
+        return restrictions;
+    }
+
+    private static List<String> listTexts(List<Name> names) {
+        return names.stream().map(Name::text).toList();
     }
 
     Name getOfficesTable() {
@@ -128,15 +161,22 @@ public final class RulesFile {
             @Nullable Name parent,
             List<Name> parentColumns,
             @Nullable Where where) {
+        private List<?> listFields() {
+            return List.of(table.text(), formatBindingKey(), listTexts(parentColumns), Where.getSql(where));
+        }
+
         /** Returns the name of an entry with {@code follow: false} in the bindings of its table. */
         String formatBindingKey() {
-            return "follow: false " + columns.stream().map(Name::text).toList() + " ("
-                    + (parent == null ? "" : parent.text()) + ")";
+            return "follow: false " + listTexts(columns) + " (" + (parent == null ? "" : parent.text()) + ")";
         }
     }
 
     /** A predicate. {@code index} numbers the predicates of the file. */
-    record Where(String sql, int line, int index) {}
+    record Where(String sql, int line, int index) {
+        private static String getSql(@Nullable Where where) {
+            return where == null ? "" : where.sql;
+        }
+    }
 
     enum ExclusionKind {
         EXCLUDE,

@@ -97,6 +97,12 @@ public final class Authenticator implements AutoCloseable {
         return synchronizer.getView().aheadOfSource();
     }
 
+    /** Returns whether all tokens of {@code officeId} were revoked at some time. */
+    public boolean hasRevokedOffice(String officeId) {
+        return synchronizer.getView().credentials().revocations().stream()
+                .anyMatch(revocation -> officeId.equals(revocation.officeId()));
+    }
+
     /** Reports the ids in the offices table at {@code position}, by which tokens are suspended. Never blocks. */
     public void observeOffices(Position position, Set<String> officeIds) {
         boolean changed = !officeIds.equals(offices.ids());

@@ -36,8 +36,20 @@ record Credential(
             String fingerprint,
             @Nullable String rotationNonce,
             @Nullable String nextHash) {
+        /** Returns the later secret. A rotation that was requested for an earlier secret applies to it. */
+        Secret mergeStored(Secret stored) {
+            return supersedes(stored)
+                    ? new Secret(
+                            generation,
+                            hash,
+                            fingerprint,
+                            rotationNonce == null ? stored.rotationNonce : rotationNonce,
+                            nextHash)
+                    : stored;
+        }
+
         /** Returns whether this has a step of a rotation that {@code stored} lacks. */
-        boolean supersedes(Secret stored) {
+        private boolean supersedes(Secret stored) {
             return hash.equals(stored.hash) ? countSteps() > stored.countSteps() : generation >= stored.generation;
         }
 
@@ -102,12 +114,11 @@ record Credential(
 
     /** Returns {@code stored}, another version of this token, with the changes of this one that it lacks. */
     Credential mergeStored(Credential stored) {
-        Secret laterSecret = secret.supersedes(stored.secret) ? secret : stored.secret;
         return new Credential(
                 uid,
                 stored.officeId,
                 stored.createdMicros,
-                laterSecret,
+                secret.mergeStored(stored.secret),
                 presence.mergeStored(stored.presence),
                 stored.officeRow);
     }

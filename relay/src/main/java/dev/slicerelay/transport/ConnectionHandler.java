@@ -153,6 +153,14 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
                     Reason.UNAVAILABLE,
                     "the token is unknown, and the source has lost tokens; 'slicerelay accept-history' restores them");
             return;
+        } else if (grant == null
+                && sessions.mayHaveLostPosition(hello)
+                && !authenticator.hasRevokedOffice(hello.officeId())) {
+            // A relay that has yet to start may remember the token.
+            link.rejectConnection(
+                    Reason.UNAVAILABLE,
+                    "the token is unknown, and the source may have lost it; after a restore, start every relay and run 'slicerelay accept-history'");
+            return;
         } else if (grant == null) {
             rejectCredential(fresh);
             return;

@@ -44,7 +44,7 @@ public final class TestFeed implements AutoCloseable {
     public TestFeed(Database database, Duration retention) {
         source = Source.open(database.jdbcUrl());
         options = new PostgresFeedSource.Options(
-                UUID.randomUUID().toString(), retention, Path.of(System.getProperty("java.io.tmpdir")));
+                UUID.randomUUID().toString(), retention, Path.of(System.getProperty("java.io.tmpdir")), null);
         feed = new FeedThread(source, sink, options);
         feed.start();
     }

@@ -50,6 +50,10 @@ class CredentialSynchronizerTest {
     @BeforeEach
     void installSchema() throws SQLException {
         database.execute("CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch VALUES (1), (2)");
+        runInit();
+    }
+
+    private void runInit() throws SQLException {
         new Installer(source)
                 .install(
                         RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
@@ -126,6 +130,59 @@ class CredentialSynchronizerTest {
         runRelay("informed");
 
         assertThat(runRelay("new").bySecretHash()).containsOnlyKeys(oldHash, "next");
+    }
+
+    @Test
+    void rotationThatFollowsLostOneStaysPending() throws Exception {
+        createToken("1");
+        createBackup();
+        database.execute("UPDATE slicerelay.credential SET secret_hash = 'rotated', secret_generation = 1");
+        runRelay("informed");
+        restoreBackup();
+        tokens.rotateAllTokens();
+
+        security.restoreCredentials();
+        runRelay("informed");
+
+        assertThat(database.queryRows("SELECT secret_hash FROM slicerelay.credential WHERE rotation_nonce IS NOT NULL"))
+                .containsExactly("rotated");
+    }
+
+    @Test
+    void tokenOfBranchThatClosedBeforeUpgradeServesNoLaterBranch() throws Exception {
+        commitAndTrack("ALTER TABLE branch ADD city text;" + INSERT_LYON);
+        createToken("1");
+        createToken("3");
+        commitAndTrack("DELETE FROM branch WHERE id = 3");
+        database.execute("TRUNCATE slicerelay.office_table, slicerelay.office_row, slicerelay.office_layout;"
+                + " UPDATE slicerelay.installation SET format_version = 4, rules_revision = rules_revision + 1");
+
+        runInit();
+        commitAndTrack(INSERT_LYON.replace("Lyon", "Oslo"));
+
+        assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::suspended).containsExactly(false, true);
+    }
+
+    @Test
+    void restoreOfUserTablesSuspendsTokenWhoseIdReturnsToEarlierBranch() throws Exception {
+        database.execute(
+                "CREATE TABLE region (id int PRIMARY KEY); ALTER TABLE branch ADD city text, ADD region_id int REFERENCES region");
+        runInit();
+        commitAndTrack(INSERT_LYON);
+        createToken("1");
+        createToken("3");
+        database.execute("CREATE TABLE backup AS TABLE branch");
+        commitAndTrack("DELETE FROM branch WHERE id = 3; UPDATE branch SET city = 'Renamed' WHERE id = 1");
+        commitAndTrack(INSERT_LYON.replace("Lyon", "Oslo"));
+        createToken("3");
+
+        database.execute("""
+                DROP TABLE branch, region; CREATE TABLE region (id int PRIMARY KEY);
+                CREATE TABLE branch (id int PRIMARY KEY, city text, region_id int REFERENCES region); INSERT INTO branch TABLE backup""");
+        new Installer(source).acceptHistory();
+        Horizons.appendHorizon(source);
+
+        assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::suspended).containsExactly(false, true, true);
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.RelayProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,9 +22,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Relays keep the credential changes that a failover or a restore takes from the source. */
 class CredentialRestoreTest {
+    private static final String LOST_RULES = "has lost the rules";
+
     @AutoClose
     private final PostgresServer server = PostgresServer.start();
 
@@ -104,6 +108,63 @@ class CredentialRestoreTest {
         source.execute("UPDATE customer SET name = 'new history'");
         fixture.awaitExactSlices();
         assertThat(Token.readFile(office.getTokenFile())).isEqualTo(rotatedToken);
+    }
+
+    @Test
+    void officeOutlastsRelayThatMissedItsLostRotation() {
+        createBackup();
+        RelayProcess informed = cluster.startRelay();
+        RelayProcess uninformed = cluster.startRelay();
+        uninformed.kill();
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        source.execute("UPDATE customer SET name = 'lost history'");
+        rotateToken(office);
+        informed.kill();
+        restoreBackup();
+
+        uninformed.start();
+        Polling.waitUntil("the refusal", TIMEOUT, () -> office.readLog().contains("the token is unknown"));
+
+        assertThat(office.readLog()).doesNotContain("revoked");
+        informed.start();
+        awaitReportedLoss();
+        runCommand("accept-history");
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void lostExclusionStopsDeliveriesUntilInit(@TempDir Path directory) throws IOException {
+        createBackup();
+        RelayProcess relay = cluster.startRelay();
+        String rulesFile = Files.writeString(
+                        directory.resolve("rules.yaml"),
+                        Queries.loadResource(ShopSchema.class, "shop.yaml")
+                                .replace(
+                                        "customer, office_column: branch_id",
+                                        "customer, office_column: branch_id, where: id <> 2"))
+                .toString();
+        runCommand("init", "--rules", rulesFile);
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        cluster.waitForOffices(List.of(office));
+        allowRestoreWarnings();
+        relay.kill();
+        restoreBackup();
+        fixture.allowWarningFromNow(LOST_RULES, relay);
+        runCommand("accept-history");
+        source.execute("UPDATE customer SET name = 'new history' WHERE id = 1");
+
+        relay.start();
+        Polling.waitUntil(
+                "the refusal or a delivery",
+                TIMEOUT,
+                () -> listCustomerNames(office).contains("new history")
+                        || cluster.runHelperCommand("status").stdout().contains(LOST_RULES));
+        assertThat(listCustomerNames(office)).containsOnly("Ada", "Gus");
+
+        runCommand("init", "--rules", rulesFile);
+        cluster.waitForOffices(List.of(office));
+        assertThat(listCustomerNames(office)).containsOnly("new history", "Gus");
     }
 
     @Test
@@ -258,6 +319,10 @@ class CredentialRestoreTest {
     private Token rotateCredentials(OfficeProcess office) {
         fixture.allowWarningFromNow(FaultWarnings.LOST_RELAY, office);
         runCommand("certificate", "rotate");
+        return rotateToken(office);
+    }
+
+    private Token rotateToken(OfficeProcess office) {
         runCommand("token", "rotate", "--all");
         Polling.waitUntil(
                 "the rotation",

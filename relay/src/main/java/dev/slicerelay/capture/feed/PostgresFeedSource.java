@@ -73,6 +73,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     // Owned by the capture thread.
     private final ReadContext context;
     private final OfficeRowTracker officeRowTracker;
+    private final LostRulesGuard lostRulesGuard;
     private Position checkpointPosition = Position.NONE;
     private @Nullable SourceReader lastReader;
     private String coveredSnapshot = "";
@@ -87,8 +88,13 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
      * @param readerName identifies the relay's lease on the journal, and should be the same after a restart
      * @param journalRetention how long the journal keeps records for this relay after it stops
      * @param spillDirectory holds the temporary files of batches that exceed the memory limit
+     * @param rulesFile see {@link LostRulesGuard}
      */
-    public record Options(String readerName, Duration journalRetention, Path spillDirectory) {}
+    public record Options(
+            String readerName,
+            Duration journalRetention,
+            Path spillDirectory,
+            @Nullable Path rulesFile) {}
 
     /** {@code lockWaitListener} is told, on the capture thread, about a table lock for which that thread keeps waiting. */
     public PostgresFeedSource(
@@ -99,6 +105,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         this.source = source;
         this.options = options;
         this.officeRowTracker = officeRowTracker;
+        lostRulesGuard = new LostRulesGuard(options.rulesFile());
         lease = new JournalLease(options.readerName(), options.journalRetention());
         maintainer = new JournalMaintainer(source, lease, options.journalRetention());
         triggerUpgrader = new TriggerUpgrader(source);
@@ -135,6 +142,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         requireOpen();
         Installation.readRules(getConnection());
         Installation.requireSameOrigin(getConnection());
+        lostRulesGuard.checkRules(getConnection());
         Horizons.verifyJournal(getConnection());
     }
 
@@ -171,6 +179,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public Definitions readDefinitions() throws SQLException {
+        lostRulesGuard.checkRules(getConnection());
         return compiledCatalog != null && compiledCatalog.isCurrent(getConnection())
                 ? compiledCatalog.definitions()
                 : Installation.readDefinitions(source);

@@ -1,0 +1,16 @@
+# A restore undid the exclusions of a later `init`
+
+**Found by** a reviewer (a model), and shown by an independent tester of the core (a model).
+
+**Symptom.** A backup preceded an `init` that excluded a column and rows. After the restore every office received them, and no command said so.
+
+**Cause.** Only the source had the rules. Relays kept pauses and credentials through a restore, but not these.
+
+**Fix.** A relay saves the latest rules in its file `saved-rules` (`LostRulesGuard`). It stops if the source has lost their revision or position, and has an earlier
+text with a selecting entry that they lack, or without one of their exclusions. `status` names `init`. A lost `init` that only added rules stops nothing.
+
+**Rejected.** Writing the rules back, because they may not fit the restored schema. A pause of all offices, which `status` could not explain, so that the operator would resume.
+
+**Cost.** Such a restore needs `init`. Entries are compared as text, so a rewritten predicate counts as narrower. A relay without its old directory cannot know.
+
+**Test.** `CredentialRestoreTest.lostExclusionStopsDeliveriesUntilInit`.

@@ -1,0 +1,105 @@
+package dev.slicerelay.capture.feed;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.slicerelay.model.ChecksummedFiles;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.source.Sql;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Saves the latest rules that a relay has seen, and stops it if a restore brings back earlier ones that may send more. Not thread-safe. */
+final class LostRulesGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(LostRulesGuard.class);
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final int FORMAT_VERSION = 1;
+
+    private final @Nullable Path file;
+    private SavedRules saved = new SavedRules(new Observation("", "", 0, 0, 0), Set.of());
+
+    /** The rules of the installation {@code scope}, with the latest position at which the relay first read them. */
+    private record Observation(String scope, String text, long revision, long epoch, long horizon) {}
+
+    /** {@code replacedHashes} are those of the texts that preceded {@code latest}. */
+    private record SavedRules(Observation latest, Set<Integer> replacedHashes) {}
+
+    private record StoredRules(Observation current, String previousText, boolean followsSaved) {}
+
+    /** Without {@code file}, the rules are kept only in memory. */
+    LostRulesGuard(@Nullable Path file) {
+        this.file = file;
+        try {
+            if (file != null) {
+                saved = MAPPER.readValue(ChecksummedFiles.readFile(file, FORMAT_VERSION), SavedRules.class);
+            }
+        } catch (NoSuchFileException _) {
+            LOG.debug("No rules have been saved in {}", file);
+        } catch (IOException | MalformedDataException e) {
+            LOG.warn("Cannot read the saved rules in {}, so only the source's apply: {}", file, e.toString());
+        }
+    }
+
+    /** Saves the source's rules, or throws a {@link ConfigurationException} if they must not be delivered. */
+    void checkRules(Connection connection) throws SQLException {
+        StoredRules stored = readRules(connection).orElse(null);
+        if (stored == null) {
+            return;
+        }
+        Observation latest = saved.latest;
+        Observation current = stored.current;
+        Set<Integer> replacedHashes = new HashSet<>();
+        if (current.scope.equals(latest.scope)) {
+            boolean isUnchanged = current.text.equals(latest.text);
+            if (isUnchanged && stored.followsSaved) {
+                return;
+            }
+            if (!isUnchanged
+                    && (!stored.followsSaved || current.revision == latest.revision)
+                    && saved.replacedHashes.contains(current.text.hashCode())
+                    && RulesFile.parse(current.text).maySendMoreThan(RulesFile.parse(latest.text))) {
+                throw new ConfigurationException(
+                        "the source has lost the rules of the latest init, and the earlier ones may send data that those withheld;"
+                                + " run \"slicerelay init\" with the current rules file, or keep the earlier rules by adding a comment to them");
+            }
+            replacedHashes.addAll(saved.replacedHashes);
+            replacedHashes.add(latest.text.hashCode());
+        }
+        replacedHashes.add(stored.previousText.hashCode());
+        saved = new SavedRules(current, replacedHashes);
+        writeFile();
+    }
+
+    private Optional<StoredRules> readRules(Connection connection) throws SQLException {
+        return Sql.queryFirstRow(
+                connection,
+                Sql.getResource(LostRulesGuard.class, "read-rules-history.sql"),
+                row -> new StoredRules(
+                        new Observation(
+                                row.getString(1), row.getString(2), row.getLong(3), row.getLong(4), row.getLong(5)),
+                        row.getString(6),
+                        row.getBoolean(7)),
+                saved.latest.revision,
+                saved.latest.epoch,
+                saved.latest.horizon);
+    }
+
+    private void writeFile() {
+        try {
+            if (file != null) {
+                ChecksummedFiles.writeFile(file, FORMAT_VERSION, MAPPER.writeValueAsBytes(saved));
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot save the rules in {}: {}", file, e.toString());
+        }
+    }
+}
