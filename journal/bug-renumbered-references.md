@@ -20,8 +20,12 @@ foreign key pending, although it could not keep the old one, so the schema with 
 - An office treats a foreign key that was dropped with the old key's columns as moved, because a later transaction may add it again.
   An independent reviewer (a model) showed that this rewrote a retained child although the source had not renumbered its column. It now requires that the
   new key has the old one's name, or that a delivered child has a renumbered key (`DroppedReferenceTest`).
+  A foreign key of the office's own tables did not use that evidence at first, so it stayed with the retired column and parked children. A reviewer (a model)
+  suspected that by reading, and `foreignKeyOfOwnTablesFollowsARenamedKeyBeforeTheSourcesReturns` showed it. Both now use `KeyMigration.isMoved`.
 
-**What stays.** A reference that is part of the child's own key is not mapped, because that would be an update of a key.
+**What stays.** A reference that is part of the child's own key is not mapped, because that would be an update of a key. Nor is one without evidence:
+the foreign key is gone, and either no sibling is delivered under a renamed key, or an earlier delivery dropped it. The office then has the same input whether or not
+the source has renumbered the column. Storing the pairs until a foreign key returns would decide it, and was not attempted.
 
 **Tests.** `KeyChangeTest.childrenKeepTheirParentsThroughARenumbering` and `foreignKeyOfOwnTablesFollowsTheSourcesToAKeyOfAnotherType`, `childrenKeepTheirParentsIfTheForeignKeyReturnsInALaterDelivery`,
 and `KeyRenumberingTest` with real processes.

@@ -61,7 +61,7 @@ public final class KeyMigration implements AutoCloseable {
     private final TreeMap<Integer, RowMatcher> matchers = new TreeMap<>();
 
     private final BitSet tablesMappedById = new BitSet();
-    private List<MovedReference> movedReferences = List.of();
+    private final List<MovedReference> movedReferences = new ArrayList<>();
     private boolean hasReloadedTable;
 
     /**
@@ -111,7 +111,6 @@ public final class KeyMigration implements AutoCloseable {
             matchers.put(entry.getKey(), new RowMatcher(columns));
         }
         readDelivery(schema, evidence);
-        movedReferences = MovedReference.listReferences(stored, schema);
         dialect.getSchemaStatements().lockTables(storedTables.keySet());
         List<Table> tables = new ArrayList<>(stored.tables());
         for (Map.Entry<Integer, TableMapping> entry : mappings.entrySet()) {
@@ -136,7 +135,23 @@ public final class KeyMigration implements AutoCloseable {
                 matchers.remove(index).close();
             }
         }
+        findMovedReferences(stored, schema);
         return new Schema(stored.catalogId(), tables, stored.foreignKeys());
+    }
+
+    private void findMovedReferences(Schema stored, Schema schema) throws SQLException {
+        for (MovedReference reference : MovedReference.listReferences(stored, schema)) {
+            RowMatcher matcher = matchers.get(reference.parentTable());
+            if (!reference.needsEvidence()
+                    || (matcher != null && reference.keepsEncoding() && deliversNewKey(schema, reference, matcher))) {
+                movedReferences.add(reference);
+            }
+        }
+    }
+
+    /** Returns whether the schema or the delivered rows show that {@code reference} has moved. Follows {@link #replaceKeys}. */
+    boolean isMoved(MovedReference reference) {
+        return !reference.needsEvidence() || movedReferences.contains(reference);
     }
 
     private Map<TableName, Table> findStoredTables(LocalCatalog catalog, Schema stored) {
@@ -277,8 +292,7 @@ public final class KeyMigration implements AutoCloseable {
             List<Integer> childKey = child.getTable().keyColumns();
             if (reference.parentTable() == parentTable
                     && reference.keepsEncoding()
-                    && reference.childColumns().stream().noneMatch(childKey::contains)
-                    && (!reference.needsEvidence() || deliversNewKey(schema.getSchema(), reference, matcher))) {
+                    && reference.childColumns().stream().noneMatch(childKey::contains)) {
                 references.updateReferences(child, reference.childColumns(), matcher::mapKey);
             }
         }

@@ -83,7 +83,7 @@ public final class Migration {
         session = dialect.getSession();
         statements = dialect.getSchemaStatements();
         objects = new SchemaObjects(dialect, schema);
-        reloads = new TableReloads(dialect, schema, mappings);
+        reloads = new TableReloads(dialect, schema, mappings, keys::isMoved);
         if (stored != null) {
             stored.tables().forEach(table -> storedTablesById.put(table.id(), table));
         }

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class TableReloads {
     private final Dialect dialect;
     private final Schema schema;
     private final List<TableMapping> mappings;
+    private final Predicate<MovedReference> isMoved;
     private final List<LocalForeignKey> movedKeys = new ArrayList<>();
     private final List<SuspendedKey> suspendedKeys = new ArrayList<>();
 
@@ -39,7 +41,8 @@ final class TableReloads {
     /** One end of a foreign key. */
     private record KeyEnd(TableName table, List<String> columns) {}
 
-    TableReloads(Dialect dialect, Schema schema, List<TableMapping> mappings) {
+    TableReloads(Dialect dialect, Schema schema, List<TableMapping> mappings, Predicate<MovedReference> isMoved) {
+        this.isMoved = isMoved;
         this.schema = schema;
         this.dialect = dialect;
         this.mappings = mappings;
@@ -106,7 +109,7 @@ final class TableReloads {
     private void suspendMovedKeys(MovedReference reference) throws SQLException {
         TableMapping child = findMapping(reference.childTable());
         TableMapping parent = findMapping(reference.parentTable());
-        if (child == null || parent == null || !parent.keyChanged() || reference.needsEvidence()) {
+        if (child == null || parent == null || !parent.keyChanged() || !isMoved.test(reference)) {
             return;
         }
         List<String> previousNames = new ArrayList<>();
