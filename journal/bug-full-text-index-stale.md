@@ -18,5 +18,9 @@ statements that write the index, and the migration changes the values by an `UPD
 Running the delete and insert triggers instead was rejected, because it would lose the index's other columns.
 `updateTriggerMaintainsOnlyItsFullTextIndexDuringAMigration` and `fullTextTriggerCannotPreventAConversion` cover it.
 
+The first version also cleared a dropped key in the index, which renumbered its entries, and left a replaced reference NULL there. Its author
+found both by reading. An integer, or a column in a `WHERE` of those statements, now stays in the index, and any other replacement is indexed.
+`fullTextIndexKeepsAKeyAndAReferenceThatCopiesReplace` covers both.
+
 **Open.** `fullTextIndexWithoutAContentTableLosesTheWordsOfADroppedColumn` is expected to fail. Its table has no update trigger, so nothing
 tells how to remove an entry, and each ordinary update leaves that index stale too. The office cannot run an application's tokenizer at all.

@@ -16,8 +16,9 @@ every view would have to be valid with it.
 **Remaining.** A referencing column must have its parent's type, and `money` is read through a cast, so both still get NULL and the warning
 `value_not_converted`. So does a `STRICT` table in SQLite.
 
-No fix for references was implemented. `A` can stay only in a column of type `text`. The parent's key would need that type too, which
-[changes the results for live rows](bug-retained-row-changes-column-type.md), and no parent could have `A`, because an exception's key has the new
-type. So the row would be an orphan. Its parent's new key is unknown: the source's `USING` is not delivered, and the parent may have left.
+A wider type for the reference was implemented and undone. The row kept `A`, but each join of live rows to their parents failed with
+`operator does not exist: integer = text`. Widening the parent's key too would [change the results for live rows](bug-retained-row-changes-column-type.md),
+and no parent could have `A`, because an exception's key has the new type.
+So the row would be an orphan. Its parent's new key is unknown: the source's `USING` is not delivered, and the parent may have left.
 
 **Test.** `ColumnMigrationTest.keepsValueThatHasNoEquivalentUntilItsRowChanges`, and `TypeChangeTest`.

@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ final class FullTextTriggers {
     private final SqlSession session;
     private final TableName table;
     private final Map<String, String> definitionsByName = new LinkedHashMap<>();
+    private final Set<String> conditionNames = new TreeSet<>(SqliteDialect.NAME_ORDER);
 
     FullTextTriggers(Dialect dialect, TableName table) throws SQLException {
         this.dialect = dialect;
@@ -49,6 +52,10 @@ final class FullTextTriggers {
                         && indexes.stream()
                                 .anyMatch(index -> SqliteDialect.NAME_ORDER.compare(index, targetName) == 0)) {
                     body.append(String.join("", tokens.subList(start, end + 1)));
+                    tokens.subList(start, end).stream()
+                            .dropWhile(token ->
+                                    !SqliteTableDefinition.toKeyword(token).equals("WHERE"))
+                            .forEach(token -> conditionNames.add(SqliteTableDefinition.unquoteName(token)));
                 }
                 start = end + 1;
             }
@@ -78,6 +85,37 @@ final class FullTextTriggers {
         }
     }
 
+    /** As {@link #runUpdate}, for an {@code update} that sets {@code column} to NULL. The entries keep a column that may identify them. */
+    void runClearingUpdate(String column, SqlAction update) throws SQLException {
+        if (mayIdentifyEntries(column)) {
+            dialect.getSchemaStatements().runWithoutTriggers(table, update);
+        } else {
+            runUpdate(update);
+        }
+    }
+
+    /** Gives the indexes the values of {@code targetName}, before the triggers read it instead of the empty {@code column}. */
+    void indexReplacement(String column, String targetName) throws SQLException {
+        if (!mayIdentifyEntries(column) && tryUpdate(() -> setColumn(column, SqlText.quoteName(targetName)))) {
+            dialect.getSchemaStatements().runWithoutTriggers(table, () -> setColumn(column, "NULL"));
+        }
+    }
+
+    /** An integer may be the rowid of an entry. */
+    private boolean mayIdentifyEntries(String column) throws SQLException {
+        return conditionNames.contains(column)
+                || session.hasRows(
+                        "SELECT 1 FROM pragma_table_info(?) WHERE name = ? COLLATE NOCASE AND type LIKE '%INT%'",
+                        table.name(), column);
+    }
+
+    private void setColumn(String column, String value) throws SQLException {
+        String sql = dialect.getLocalValueSyntax()
+                        .formatUpdatePrefix(dialect.readCatalog().getTable(table)) + " SET " + SqlText.quoteName(column)
+                + " = " + value;
+        new SqliteSchemaStatements(dialect).runWithPragma("ignore_check_constraints", () -> session.executeSql(sql));
+    }
+
     /** As {@link #tryUpdate}, sets {@code column} to {@code expression}. The column loses its affinity, so that triggers see both types. */
     boolean tryConversion(Column column, String expression) throws SQLException {
         return tryUpdate(() -> {
@@ -90,10 +128,7 @@ final class FullTextTriggers {
                     List.of("INTEGER", "NUMERIC").contains(definition.adaptType(statements.getColumnType(column)))
                             ? "iif(" + integer + " = " + expression + ", " + integer + ", " + expression + ")"
                             : expression;
-            String sql = dialect.getLocalValueSyntax()
-                            .formatUpdatePrefix(dialect.readCatalog().getTable(table)) + " SET "
-                    + SqlText.quoteName(column.name()) + " = " + value;
-            statements.runWithPragma("ignore_check_constraints", () -> session.executeSql(sql));
+            setColumn(column.name(), value);
         });
     }
 

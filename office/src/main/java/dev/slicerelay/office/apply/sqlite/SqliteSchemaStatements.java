@@ -258,6 +258,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     @Override
     public List<SqlAction> listRedirections(TableName table, String temporaryName, String targetName) {
         SqlAction redirectObjects = () -> {
+            new FullTextTriggers(dialect, table).indexReplacement(temporaryName, targetName);
             editSchema(() -> session.executeUpdate(
                     "UPDATE sqlite_schema SET sql = replace(sql, ?, ?) WHERE type IN ('view', 'trigger')",
                     SqlText.quoteName(temporaryName),
@@ -394,14 +395,14 @@ final class SqliteSchemaStatements extends SchemaStatements {
     /** Later inserts omit the column, and would store its initial value. */
     @Override
     public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
-        new FullTextTriggers(dialect, table)
-                .runUpdate(() -> runWithPragma("ignore_check_constraints", () -> {
-                    updateToNull(table, columnName, condition);
-                    // A record that predates the column has its value only from the default.
-                    String column = SqlText.quoteName(columnName);
-                    session.executeSql("UPDATE " + table.toSql() + " SET " + column + " = " + column + " WHERE "
-                            + column + " NOTNULL");
-                }));
+        String column = SqlText.quoteName(columnName);
+        SqlAction clear = () -> runWithPragma("ignore_check_constraints", () -> {
+            updateToNull(table, columnName, condition);
+            // A record that predates the column has its value only from the default.
+            session.executeSql(
+                    "UPDATE " + table.toSql() + " SET " + column + " = " + column + " WHERE " + column + " NOTNULL");
+        });
+        new FullTextTriggers(dialect, table).runClearingUpdate(columnName, clear);
         SqliteTableDefinition definition = readDefinition(table);
         definition.removeDefault(columnName);
         writeDefinitions(Map.of(table, definition));

@@ -182,6 +182,29 @@ class ColumnDependentsTest extends OfficeTestBase {
                 .containsExactly("'7'|'1'|null");
     }
 
+    @ParameterizedTest
+    @CsvSource({"integer,rowid", "text,item_id"})
+    void fullTextIndexKeepsAKeyAndAReferenceThatCopiesReplace(String type, String keyName) throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        String kind = "kind: id " + type;
+        office.setSchema(
+                TestSchemas.parseSchema(kind, "item: id T; kind T; code T; new_kind T > kind.id".replace("T", type)));
+        office.reconcileRows("kind|3", "item|7|3|7|3");
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING fts5(item_id UNINDEXED, kind)",
+                "INSERT INTO search (" + keyName + ", kind) SELECT id, kind FROM item",
+                "CREATE TRIGGER index_update AFTER UPDATE ON item BEGIN DELETE FROM search WHERE " + keyName
+                        + " = old.id; INSERT INTO search (" + keyName + ", kind) VALUES (new.id, new.kind); END");
+
+        for (String table : List.of("item: id T; code#3 T; kind#4 T > kind.id", "item: code#3 T; kind#4 T > kind.id")) {
+            office.setSchema(TestSchemas.parseSchema(kind, table.replace("T", type)));
+            office.reconcileRows("kind|3", table.contains(" id T") ? "item|7|7|3" : "item|7|3");
+
+            assertThat(office.queryRows("SELECT " + keyName + " FROM search('3')"))
+                    .containsExactly("7");
+        }
+    }
+
     @Test
     void inconsistentFullTextIndexParksOnlyItsRows() throws SQLException {
         createFullTextIndex();
