@@ -1,6 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.capture.SourceStatus;
@@ -102,8 +103,9 @@ public record FleetStatus(
                 offices);
     }
 
-    /** As {@link #read}, but first lets the offices that have just disconnected finish moving to another relay. */
+    /** As {@link #read}, but first lets the offices that have just disconnected finish moving to another relay, or return after an outage. */
     public static FleetStatus readAfterHandovers(Source source) throws SQLException, InterruptedException {
+        awaitInterruptedOffices(source);
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(OfficeStatus.HANDOVER_TIMEOUT_MILLIS);
         FleetStatus fleet = read(source);
         while (fleet.offices().stream().anyMatch(OfficeStatus::mayBeInHandover)
@@ -112,6 +114,19 @@ public record FleetStatus(
             fleet = read(source);
         }
         return fleet;
+    }
+
+    private static void awaitInterruptedOffices(Source source) throws SQLException, InterruptedException {
+        Installation.requireInstalled(source);
+        long startNanos = System.nanoTime();
+        try (Connection connection = source.getConnection()) {
+            while (System.nanoTime() - startNanos < OfficeWaiter.CONNECTION_TIMEOUT.toNanos()
+                    && PublishedState.hasRecentRecovery(PublishedState.readRelays(connection))
+                    && PublishedState.readOffices(connection).stream()
+                            .anyMatch(office -> office.hasToken() && office.interrupted() && !office.isRunning())) {
+                Thread.sleep(HANDOVER_POLL_INTERVAL);
+            }
+        }
     }
 
     public List<Warning> listWarnings(Warning.Kind kind) {

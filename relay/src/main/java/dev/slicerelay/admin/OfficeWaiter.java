@@ -28,7 +28,7 @@ public final class OfficeWaiter {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** An office that has just started, or whose relay has just failed, needs this long to appear as connected. */
-    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(10);
+    static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(10);
 
     /** The exception lists that can predate an acknowledgement: the stored one, and one that the office is sending. */
     private static final int MAX_OUTDATED_LIST_COUNT = 2;
@@ -183,6 +183,7 @@ public final class OfficeWaiter {
             connectionStartNanos = System.nanoTime();
             rebuildObserved = true;
         }
+        rebuildObserved |= PublishedState.hasRecentRecovery(relays);
         History history = Installation.readHistory(source);
         List<String> reconnecting = new ArrayList<>();
         Set<String> applied = new LinkedHashSet<>();

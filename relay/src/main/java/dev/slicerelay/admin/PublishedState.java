@@ -60,6 +60,11 @@ final class PublishedState {
         return Sql.getResource(PublishedState.class, "current-state.sql") + Sql.getResource(PublishedState.class, name);
     }
 
+    /** Returns whether the offices that an outage of relays has interrupted may be about to return, however long it was. */
+    static boolean hasRecentRecovery(List<RelayRow> relays) {
+        return relays.stream().anyMatch(relay -> relay.up() && relay.report().recentlyReady());
+    }
+
     static List<RelayRow> readRelays(Connection connection) throws SQLException {
         return Sql.queryRows(
                 connection,

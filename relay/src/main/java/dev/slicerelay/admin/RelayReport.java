@@ -9,10 +9,12 @@ import java.util.List;
  * What a relay publishes about itself.
  *
  * @param lagMillis the age of the oldest horizon that the relay has not applied
+ * @param recentlyReady whether it became ready less than {@link OfficeWaiter#CONNECTION_TIMEOUT} ago, so that offices may not have noticed
  */
 record RelayReport(
         RelayOperations.RelayState state,
         long lagMillis,
         long changesPerSecond,
         long deliveredRowsPerSecond,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings) {}
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings,
+        boolean recentlyReady) {}

@@ -18,6 +18,9 @@ final class RelayTable {
     private final DeliveryStatistics statistics;
     private @Nullable StoredRelay storedRelay;
 
+    /** When the relay last was not ready, or had no connection to the source. */
+    private long unavailableNanos;
+
     private record StoredRelay(RelayReport report, long deliveredRowCount, long nanos) {}
 
     RelayTable(String relay, DeliveryStatistics statistics) {
@@ -43,7 +46,11 @@ final class RelayTable {
             throws SQLException {
         long nanos = System.nanoTime();
         long deliveredRowCount = statistics.getRowCount();
-        RelayReport report = new RelayReport(state, lagMillis, 0, 0, warnings);
+        if (storedRelay == null || !state.ready()) {
+            unavailableNanos = nanos;
+        }
+        boolean recentlyReady = state.ready() && nanos - unavailableNanos < OfficeWaiter.CONNECTION_TIMEOUT.toNanos();
+        RelayReport report = new RelayReport(state, lagMillis, 0, 0, warnings, recentlyReady);
         if (storedRelay != null && running) {
             RelayOperations.RelayState storedState = storedRelay.report().state();
             long elapsedNanos = nanos - storedRelay.nanos();
@@ -52,7 +59,8 @@ final class RelayTable {
                     lagMillis,
                     Math.round((state.changeCount() - storedState.changeCount()) * 1e9 / elapsedNanos),
                     Math.round((deliveredRowCount - storedRelay.deliveredRowCount()) * 1e9 / elapsedNanos),
-                    warnings);
+                    warnings,
+                    recentlyReady);
             boolean reachedHorizon = storedState.position().horizon() < awaitedHorizon
                     && awaitedHorizon <= state.position().horizon();
             long intervalNanos = report.equals(storedRelay.report()) ? IDLE_INTERVAL_NANOS : PROGRESS_INTERVAL_NANOS;

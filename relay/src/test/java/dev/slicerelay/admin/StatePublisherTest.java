@@ -208,6 +208,20 @@ final class StatePublisherTest {
     }
 
     @Test
+    void waitIncludesAnOfficeWhoseRelayHasJustEndedLongOutage() throws Exception {
+        try (Connection backend = database.connect()) {
+            simulateRelay(backend);
+            database.execute("""
+                    UPDATE slicerelay.relay_state SET report = (report::jsonb || '{"recentlyReady": true}')::text;
+                    UPDATE slicerelay.office_state SET connected = false, interrupted = true, updated_at = now() - interval '5 minutes'""");
+
+            assertThat(OfficeWaiter.waitForOffices(source, List.of(), Duration.ZERO, _ -> {})
+                            .pending())
+                    .containsExactly("1");
+        }
+    }
+
+    @Test
     void frozenRelayWhoseActivityIsHiddenIsDownOnceItMissesItsUpdates() throws Exception {
         try (Connection backend = database.connect()) {
             simulateRelay(backend);
