@@ -7,4 +7,8 @@
 **Fix.** The refusal is temporary while the source lacks the office's position and awaits `accept-history`, or while the relay cannot tell yet. It stays final if that
 office's tokens were ever revoked together. The office gets no data in either case.
 
-**Test.** `CredentialRestoreTest.officeOutlastsRelayThatMissedItsLostRotation`.
+The tester also showed that a relay with any lost change assumed that it had them all. It now refuses temporarily too while a loss is reported.
+
+If the source has lost no position of the office and no running relay has seen the rotation, nothing distinguishes the token from a revoked one.
+
+**Tests.** `CredentialRestoreTest.officeOutlastsRelayThatMissedItsLostRotation`, `CredentialSynchronizerTest.relayWithSomeLostTokensMayLackOthers`.

@@ -86,10 +86,10 @@ public final class Authenticator implements AutoCloseable {
         return synchronizer.getView().credentials().settings();
     }
 
-    /** Returns whether another relay has reported tokens that both the source and this relay lack. */
-    public boolean isIncomplete() {
+    /** Returns whether another relay may have a token of {@code officeId} that both the source and this relay lack. */
+    public boolean isIncomplete(String officeId) {
         CredentialSynchronizer.View view = synchronizer.getView();
-        return view.restorePending() && !view.aheadOfSource();
+        return view.restorePending() && !(view.aheadOfSource() && hasRevokedOffice(officeId));
     }
 
     /** Returns whether this relay has credentials that the source has lost. */

@@ -148,7 +148,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         OfficeAccess candidate = authenticator.createAccess(
                 hello, channel.attr(CertificateSelector.FINGERPRINT).get());
         grant = candidate.findGrant().orElse(null);
-        if (grant == null && authenticator.isIncomplete()) {
+        if (grant == null && authenticator.isIncomplete(hello.officeId())) {
             link.rejectConnection(
                     Reason.UNAVAILABLE,
                     "the token is unknown, and the source has lost tokens; 'slicerelay accept-history' restores them");

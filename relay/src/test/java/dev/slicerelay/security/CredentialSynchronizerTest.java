@@ -98,6 +98,22 @@ class CredentialSynchronizerTest {
     }
 
     @Test
+    void relayWithSomeLostTokensMayLackOthers() throws Exception {
+        createBackup();
+        createToken("1");
+        runRelay("stale");
+        createToken("2");
+        runRelay("current");
+        restoreBackup();
+        tokens.revokeOfficeTokens("3");
+        runRelay("current");
+
+        try (Authenticator stale = Authenticator.start(source, directory.resolve("stale"))) {
+            assertThat(List.of("2", "3")).filteredOn(stale::isIncomplete).containsExactly("2");
+        }
+    }
+
+    @Test
     void certificateFromAfterRestoreStaysCurrent() throws Exception {
         String first = security.readSettings().getFingerprint();
         createBackup();
