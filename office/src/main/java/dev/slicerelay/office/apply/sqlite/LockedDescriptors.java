@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 
 /**
  * The process's descriptors of files on which SQLite takes locks.
@@ -19,7 +22,27 @@ import java.util.Objects;
 final class LockedDescriptors {
     private static final Map<FileIdentity, RandomAccessFile> OPEN_FILES = new HashMap<>();
 
+    /** The values of {@link #OPEN_FILES}, whose keys reference the class loader. */
+    private static final Set<RandomAccessFile> REACHABLE_FILES = createPermanentSet();
+
     private LockedDescriptors() {}
+
+    /**
+     * Returns a set that stays reachable after this class is unloaded, because the garbage collector closes unreachable files. A
+     * shutdown hook that does nothing references it, and consists of JDK classes so that it does not prevent the unloading.
+     */
+    private static Set<RandomAccessFile> createPermanentSet() {
+        Set<RandomAccessFile> files = new HashSet<>();
+        Runnable noAction = new Thread(null, null, "unstarted", 0, false);
+        try {
+            Runtime.getRuntime()
+                    .addShutdownHook(
+                            new Thread(null, new FutureTask<>(noAction, files), "slicerelay-descriptors", 0, false));
+        } catch (IllegalStateException _) {
+            // The JVM is shutting down.
+        }
+        return files;
+    }
 
     /** Returns a descriptor that the caller must not close. Every call for one file must pass the same {@code mode}. */
     static synchronized RandomAccessFile openFile(FileIdentity identity, String mode) throws IOException {
@@ -28,6 +51,7 @@ final class LockedDescriptors {
             closeDeletedFiles();
             file = new RandomAccessFile(identity.path().toFile(), mode);
             OPEN_FILES.put(identity, file);
+            REACHABLE_FILES.add(file);
         }
         return file;
     }
@@ -39,6 +63,7 @@ final class LockedDescriptors {
             Map.Entry<FileIdentity, RandomAccessFile> entry = entries.next();
             if (!entry.getKey().isUnchanged() && !isRenamed(entry.getKey())) {
                 entry.getValue().close();
+                REACHABLE_FILES.remove(entry.getValue());
                 entries.remove();
             }
         }
