@@ -12,6 +12,7 @@ Leaving the children to the delivery was rejected: a retained child would refere
 
 **Cost.** If one of the tables has a trigger, each is read twice more.
 
-**What stays.** Labels that are swapped have no valid order under a unique index, so that table's triggers do not fire. Those of its children do.
+**Swaps.** Swapped labels have no valid order under a unique index, so that table's triggers at first did not fire. Now one label passes through a temporary
+text, which those triggers see, as in any swap of unique values.
 
 **Tests.** `EnumLabelTest`, from `renamedKeyLabelsFireTheUpdateTriggersOfEachTable` to `triggerNeitherStopsNorAltersARenameOfKeyLabels`.

@@ -9,7 +9,7 @@ deleted row, stayed retained. Under `ON UPDATE CASCADE`, a PostgreSQL office cou
 reached the children of the row that took it. A row could also get a temporary value after the same group had given it a child.
 
 **Fix.** `ReferenceTransfer` makes two joint writes: the rows and their replicated descendants move to temporary values, and then to the final
-ones. A row that can have no temporary value, because it is in its key, is deleted and inserted if its table has no local column, trigger or rule.
+ones. A row that can have no temporary value, because it is in its key, is deleted and inserted if its table has no trigger or rule.
 No joint write passes on the value of an update directly, and children are checked again before a temporary value. A random test then showed two
 orders that mattered: SQLite must detach grandchildren first, and one PostgreSQL statement must release a unique value before it is taken.
 
@@ -17,4 +17,10 @@ Rejected: dropping the foreign key for the transaction, which blocks readers and
 
 **Cost.** Each descendant is written twice, and held in memory. The changes stay retained if the descendants exceed a sixteenth of the heap.
 
-**Test.** `ReferenceTransferTest`.
+**Local columns** at first prevented that delete too. Their values now pass through `_slicerelay_local_value`, and the swap is undone unless the row has no entry
+there before and after it.
+
+**Open.** The swap stays retained if that table has a trigger or rule, which would take the row for removed and could delete local data, or a local column whose
+default varies, which the insert would evaluate.
+
+**Test.** `ReferenceTransferTest`, whose `swapsValuesThatAreTheKeyOfAChildWithATrigger` is expected to fail.

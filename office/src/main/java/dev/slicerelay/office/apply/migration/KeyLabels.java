@@ -20,6 +20,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -247,21 +248,34 @@ public final class KeyLabels {
         return tables;
     }
 
-    /** Renames a label once no row has its new text. Labels that form a cycle take one statement, which a unique index may refuse. */
+    /**
+     * Renames a label once no row has its new text. Labels that form a cycle take one statement. If a unique index refuses that, one
+     * of them gets a temporary text first.
+     */
     private void updateWithTriggers(ColumnName name, LabelRenames renames) throws SQLException {
-        String column = SqlText.quoteName(name.column());
         Map<String, String> remaining = new LinkedHashMap<>(renames.newTexts());
         while (!remaining.isEmpty()) {
-            List<String> unblocked = remaining.keySet().stream()
-                    .filter(text -> !remaining.containsKey(remaining.get(text)))
-                    .toList();
-            List<String> texts = unblocked.isEmpty() ? List.copyOf(remaining.keySet()) : unblocked;
-            updateTable(
-                    name.table(),
-                    column + " = " + formatNewText(column, renames) + " WHERE " + column + " IN ("
-                            + formatLiterals(texts) + ")");
-            texts.forEach(remaining::remove);
+            Map<String, String> unblocked = new LinkedHashMap<>(remaining);
+            unblocked.values().removeIf(remaining::containsKey);
+            if (unblocked.isEmpty()) {
+                if (dialect.getTransactions().runInSavepoint(() -> updateTexts(name, remaining)) == null) {
+                    return;
+                }
+                String text = Collections.min(remaining.keySet());
+                unblocked.put(text, TEMPORARY_PREFIX + text);
+                remaining.put(TEMPORARY_PREFIX + text, Objects.requireNonNull(remaining.get(text)));
+            }
+            updateTexts(name, unblocked);
+            remaining.keySet().removeAll(unblocked.keySet());
         }
+    }
+
+    private void updateTexts(ColumnName name, Map<String, String> newTexts) throws SQLException {
+        String column = SqlText.quoteName(name.column());
+        LabelRenames renames = new LabelRenames(newTexts);
+        updateTable(
+                name.table(),
+                column + " = " + formatNewText(column, renames) + " WHERE " + formatIsRenamed(column, renames));
     }
 
     /** Writes temporary texts first, since labels may have swapped theirs. */

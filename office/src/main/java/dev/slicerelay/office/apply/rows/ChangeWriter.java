@@ -332,6 +332,13 @@ public final class ChangeWriter {
         }
     }
 
+    /** Returns whether any of {@code inserts} has an entry in {@code _slicerelay_local_value}. */
+    boolean hasSavedValues(BoundTable table, List<Change> inserts) throws SQLException {
+        return !localValues
+                .findEntries(table, table.createBatch(inserts, Change::getImage))
+                .isEmpty();
+    }
+
     private void completeWrites(BoundTable table, List<Change> changes, List<Write> writes) throws SQLException {
         checkWrites(table, changes);
         for (Write write : writes) {

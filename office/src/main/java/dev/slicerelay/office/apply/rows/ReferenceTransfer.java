@@ -58,6 +58,10 @@ final class ReferenceTransfer {
             temporaryImage = storedImage;
         }
 
+        boolean isReinserted() {
+            return storedImage != null && temporaryImage == null && !target.isDelete();
+        }
+
         Change createFirstChange() {
             Change change = createChange(storedImage, temporaryImage);
             change.isTemporary = true;
@@ -97,10 +101,12 @@ final class ReferenceTransfer {
             if (temporary.isEmpty()) {
                 break;
             }
+            requireNoSavedValues();
             if (temporary.stream()
                             .noneMatch(change -> uniqueValues.takesAcquiredValue(schema.getTable(change.table), change))
                     && writer.tryAction(() -> writeTemporaryImages(temporary)) == null) {
                 writer.writeTogether(schema, listChanges(RowVersions::createSecondChange));
+                requireNoSavedValues();
                 return;
             }
         }
@@ -148,7 +154,7 @@ final class ReferenceTransfer {
             parents = updateChildren(parents);
         }
         for (RowVersions row : rows.values()) {
-            if (row.storedImage != null && row.temporaryImage == null && !row.target.isDelete()) {
+            if (row.isReinserted()) {
                 requireReinsertable(schema.getTable(row.target.table));
             }
         }
@@ -273,10 +279,24 @@ final class ReferenceTransfer {
         return image.finishRow();
     }
 
+    /** The delete of a reinserted row must overwrite no saved local value, and its insert must restore each one. */
+    private void requireNoSavedValues() throws SQLException {
+        for (BoundTable table : schema.getTables()) {
+            List<Change> inserts = rows.values().stream()
+                    .filter(row -> row.target.table == table.getIndex() && row.isReinserted())
+                    .map(RowVersions::createSecondChange)
+                    .toList();
+            if (!inserts.isEmpty() && writer.hasSavedValues(table, inserts)) {
+                throw new RejectedWriteException(
+                        "a row of table " + table.getLocal().name() + " would lose a local value");
+            }
+        }
+    }
+
     private static void requireReinsertable(BoundTable table) throws SQLException {
         if (table.getLocal().hasTriggers()
                 || table.getLocal().hasRules()
-                || !table.getLocalColumns().isEmpty()) {
+                || table.getLocalColumns().stream().anyMatch(column -> column.constantDefault() == null)) {
             throw new RejectedWriteException(
                     "deleting a row of table " + table.getLocal().name() + " could change local data");
         }

@@ -8,7 +8,6 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UserType;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
@@ -146,12 +145,25 @@ class EnumLabelTest extends OfficeTestBase {
         addCopyTrigger("item");
 
         renameRates("b", "a");
-        List<String> copiedRates = office.queryRows("SELECT * FROM rate_copy");
 
         assertThat(office.queryRows("SELECT * FROM item_copy")).containsExactly("1|b", "2|a");
-        KnownIssue.expectFailure(
-                "Swapped labels of an enum key fire no trigger of its table",
-                () -> assertThat(copiedRates).containsExactly("1|b", "2|a"));
+        assertThat(office.queryRows("SELECT * FROM rate_copy")).containsExactly("1|b", "2|a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT RAISE(ROLLBACK, 'refused')",
+                "SELECT RAISE(IGNORE) WHERE new.tier = 'b'",
+                "UPDATE rate SET id = 0"
+            })
+    void triggerNeitherStopsNorAltersASwapOfKeyLabels(String body) throws SQLException {
+        loadRates();
+        office.executeSql("CREATE TRIGGER interfere BEFORE UPDATE ON rate BEGIN " + body + "; END");
+
+        renameRates("b", "a");
+
+        assertThat(office.listExceptions()).isEmpty();
     }
 
     @ParameterizedTest

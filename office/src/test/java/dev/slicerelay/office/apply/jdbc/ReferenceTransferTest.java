@@ -60,6 +60,58 @@ class ReferenceTransferTest extends OfficeTestBase {
         office.retryExceptions();
 
         assertThat(office.queryRows("SELECT * FROM budget")).containsExactly("10|5|a");
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT * FROM _slicerelay_local_value")).isEmpty();
+    }
+
+    @Test
+    void swapKeepsEachLocalValueOfReinsertedChildren() throws SQLException {
+        createTables(CASCADE);
+        assertReconciles("team|1|10", "team|2|20", "budget|10|5", "budget|20|6");
+        office.executeSql(
+                "ALTER TABLE budget ADD shelf text",
+                "ALTER TABLE budget ADD size integer DEFAULT 1",
+                "UPDATE budget SET shelf = 'a', size = NULL WHERE code = 10",
+                "CREATE UNIQUE INDEX by_shelf ON budget (shelf)",
+                "CREATE TABLE note (shelf text REFERENCES budget (shelf) " + CASCADE + ")",
+                "INSERT INTO note VALUES ('a')");
+
+        office.deliverChanges("~team|1|20", "~team|2|10");
+        assertThat(office.queryRows("SELECT shelf FROM note JOIN budget USING (shelf)"))
+                .containsExactly("a");
+
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT * FROM budget ORDER BY code"))
+                .containsExactly("10|5|a|null", "20|6|null|1");
+    }
+
+    @Test
+    void swapOverwritesNoSavedValue() throws SQLException {
+        createTables(CASCADE);
+        assertReconciles("team|1|10", "team|2|20", "budget|10|5");
+        office.executeSql(
+                "ALTER TABLE budget ADD shelf text",
+                "UPDATE budget SET shelf = 'a'",
+                "INSERT INTO _slicerelay_local_value (table_name, key_columns, row_key, column_name, value)"
+                        + " VALUES ('budget', '\"code\"', '[\"10\"]', 'shelf', 'refused earlier')");
+
+        office.deliverChanges("~team|1|20", "~team|2|10");
+
+        assertThat(office.queryRows("SELECT shelf, value FROM budget, _slicerelay_local_value"))
+                .containsExactly("a|refused earlier");
+    }
+
+    @Test
+    void swapsValuesThatAreTheKeyOfAChildWithATrigger() throws SQLException {
+        createTables(CASCADE);
+        assertReconciles("team|1|10", "team|2|20", "budget|10|5");
+        office.addRefusal("budget", "DELETE", "false");
+
+        office.deliverChanges("~team|1|20", "~team|2|10");
+        office.retryExceptions();
+
         KnownIssue.expectFailure(
                 "A swap of referenced values stays retained",
                 () -> assertThat(office.listExceptions()).isEmpty());

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import dev.slicerelay.testkit.KnownIssue;
+import dev.slicerelay.testkit.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,41 @@ class UnindexedChildTest extends OfficeTestBase {
         deliverRange("-item|", 251, 600);
 
         assertThat(office.queryRows("SELECT count(*) FROM item")).containsExactly("250");
+    }
+
+    @Test
+    void doesNotScanAnotherRolesTableForEachRemoval() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite has no roles");
+        String role = "role_" + UUID.randomUUID().toString().substring(0, 8);
+        office.executeSql("CREATE ROLE " + role + " LOGIN", "CREATE DATABASE " + role + " OWNER " + role);
+        try (TestOffice restricted = new TestOffice(
+                engine, PostgresServer.getShared().getDatabase(role, role).jdbcUrl())) {
+            restricted.setSchema(TestSchemas.parseSchema("item: id integer"));
+            restricted.deliverChanges(
+                    IntStream.rangeClosed(1, 600).mapToObj(id -> "+item|" + id).toList());
+            PostgresServer.getShared()
+                    .getDatabase(role)
+                    .execute("CREATE TABLE note AS SELECT 1 AS item_id FROM generate_series(1, 50000);"
+                            + " ALTER TABLE note ADD FOREIGN KEY (item_id) REFERENCES item; GRANT ALL ON note TO "
+                            + role);
+            restricted.executeSql(
+                    "CREATE TABLE scan (count bigint)",
+                    "CREATE FUNCTION record_scans() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN"
+                            + " INSERT INTO scan VALUES (pg_stat_get_xact_numscans('note'::regclass)); RETURN NULL; END $$",
+                    "CREATE TRIGGER record_scans AFTER DELETE ON item FOR EACH ROW EXECUTE FUNCTION record_scans()");
+
+            restricted.setExpectedRowCount(500);
+            restricted.deliverChanges(IntStream.rangeClosed(101, 600)
+                    .mapToObj(id -> "-item|" + id)
+                    .toList());
+
+            assertThat(restricted.queryRows("SELECT count(*) FROM item")).containsExactly("100");
+            long scanCount = Long.parseLong(
+                    restricted.queryRows("SELECT max(count) FROM scan").getFirst());
+            KnownIssue.expectFailure(
+                    "Another role's unindexed child table slows removals",
+                    () -> assertThat(scanCount).isLessThan(100));
+        }
     }
 
     private void deliverRange(String prefix, int firstId, int lastId) {
