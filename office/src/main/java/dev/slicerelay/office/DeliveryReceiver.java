@@ -14,6 +14,7 @@ import dev.slicerelay.protocol.TableLimit;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,8 @@ final class DeliveryReceiver {
     private record Transfer(long id, Position from, Schema schema, Instant beginTime) {}
 
     /** The part of a transfer that arrives on the current connection, after {@code startRowCount} spooled rows. */
-    private record Reception(Message.Begin begin, Schema schema, long startMillis, long startRowCount) {
+    private record Reception(
+            Message.Begin begin, Schema schema, Set<String> migratedTables, long startMillis, long startRowCount) {
         long estimateRemainingMillis(long nowMillis, long rowCount) {
             return (nowMillis - startMillis)
                     * (begin.expectedRowCount() - rowCount)
@@ -105,7 +107,12 @@ final class DeliveryReceiver {
                     "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
         }
         hasPartialChunk = false;
-        reception = new Reception(begin, schema, environment.monotonicMillis().getAsLong(), spool.getRowCount());
+        reception = new Reception(
+                begin,
+                schema,
+                MigratedTables.listNames(database.getSchema(), schema),
+                environment.monotonicMillis().getAsLong(),
+                spool.getRowCount());
     }
 
     /** Cancels a {@link StreamingApply}, whose transaction has not counted the rows. */
@@ -198,13 +205,14 @@ final class DeliveryReceiver {
     AppliedDelivery describeDelivery(Position to) {
         Transfer completed = requireNonNull(transfer);
         return new AppliedDelivery(
-                to,
-                spool.getTableNames(completed.schema()),
-                spool.getRowCount(),
-                spool.getByteCount(),
-                completed.beginTime(),
-                environment.wallClock().instant(),
-                receiveTime);
+                        to,
+                        spool.getTableNames(completed.schema()),
+                        spool.getRowCount(),
+                        spool.getByteCount(),
+                        completed.beginTime(),
+                        environment.wallClock().instant(),
+                        receiveTime)
+                .withAdditionalTables(requireNonNull(reception).migratedTables());
     }
 
     /** Ends the reception of a closed connection, and keeps the spool only if its transfer can resume. */

@@ -2,6 +2,7 @@ package dev.slicerelay.office;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.luben.zstd.util.Native;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.office.apply.FatalDatabaseException;
@@ -79,7 +80,7 @@ public final class Office implements AutoCloseable {
         spoolDirectory = builder.getSpoolDirectory();
         listeners = List.copyOf(builder.listeners);
         Optional<OfficeDatabase> database =
-                Optional.ofNullable(builder.customDatabase).or(this::openDatabase);
+                Optional.ofNullable(builder.customDatabase).or(() -> openDatabase(_ -> {}));
         try {
             deliveryLog = builder.deliveryLog == null ? null : new DeliveryLog(builder.deliveryLog);
         } catch (ConfigurationException e) {
@@ -127,7 +128,7 @@ public final class Office implements AutoCloseable {
         try (deliveryLog) {
             Optional<OfficeDatabase> database = initialDatabase;
             while (database.isEmpty() && !stopSignal.await(OPEN_RETRY_SECONDS, TimeUnit.SECONDS)) {
-                database = openDatabase();
+                database = openDatabase(this::reportFailure);
             }
             if (database.isPresent()) {
                 runSession(database.orElseThrow());
@@ -165,9 +166,10 @@ public final class Office implements AutoCloseable {
         }
     }
 
-    private Optional<OfficeDatabase> openDatabase() {
+    private Optional<OfficeDatabase> openDatabase(Consumer<OfficeDatabaseException> onFailure) {
         Token token = tokenFile.getToken();
         try {
+            loadCompressionLibrary();
             return Optional.of(OfficeDatabases.open(
                     databaseTarget,
                     token.officeId(),
@@ -176,12 +178,26 @@ public final class Office implements AutoCloseable {
                     minMergedRowCount));
         } catch (OfficeDatabaseException e) {
             LOG.warn("Cannot open the office database, will retry: {}", e.getMessage());
-            tokenFile
-                    .getDialer()
-                    .connect(RelaySelector.rankRelays(token.officeId(), relays), null, 0)
-                    .ifPresent(connection -> FailureReporter.reportFailure(connection, token, e));
+            onFailure.accept(e);
             return Optional.empty();
         }
+    }
+
+    /** A class whose initializer fails to extract the library, as on a full disk, stays unusable. */
+    private static void loadCompressionLibrary() {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new OfficeDatabaseException("cannot load the native library of Zstandard: " + e.getMessage(), e);
+        }
+    }
+
+    private void reportFailure(OfficeDatabaseException error) {
+        Token token = tokenFile.getToken();
+        tokenFile
+                .getDialer()
+                .connect(RelaySelector.rankRelays(token.officeId(), relays), null, 0)
+                .ifPresent(connection -> FailureReporter.reportFailure(connection, token, error));
     }
 
     private final class SessionListener implements OfficeSession.Listener {
@@ -212,7 +228,7 @@ public final class Office implements AutoCloseable {
             if (deliveryLog != null) {
                 callListener(deliveryLog::appendDelivery, delivery);
             }
-            listeners.forEach(listener -> callListener(listener, delivery));
+            listeners.forEach(listener -> callListener(listener, delivery.withListenerRowCount()));
             if (queue.isContended()) {
                 Duration elapsed = Duration.between(delivery.beginTime(), delivery.commitTime())
                         .abs();

@@ -9,13 +9,17 @@ import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.Polling;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A listener that throws stops neither replication nor the other listeners. */
+/** Listeners learn of every change. One that throws stops neither replication nor the other listeners. */
 class EmbeddedListenerTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -43,6 +47,33 @@ class EmbeddedListenerTest {
             Polling.waitUntil("the second delivery", ClusterFixture.TIMEOUT, () -> deliveryCount.get() == 2);
             assertThat(database.queryLong("SELECT count(*) FROM customer WHERE id = 1000"))
                     .isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(DatabaseKind.class)
+    void listenerGetsTheTablesOfAMigration(DatabaseKind kind) {
+        LocalCluster cluster = fixture.getCluster();
+        ShopSchema.install(fixture);
+        List<Set<String>> changedTables = new CopyOnWriteArrayList<>();
+        try (Office _ = Office.builder()
+                .relays(cluster.startRelay().getAddress())
+                .tokenFile(cluster.getDirectory().resolve("tokens/1.token"))
+                .database(cluster.createOfficeDatabase("1", kind).getTarget())
+                .listener(delivery -> {
+                    if (delivery.rowCount() > 0) {
+                        changedTables.add(delivery.tables());
+                    }
+                })
+                .start()) {
+            Polling.waitUntil("the first load", ClusterFixture.TIMEOUT, () -> !changedTables.isEmpty());
+            changedTables.clear();
+
+            fixture.getSource().execute("ALTER TABLE customer ADD score int DEFAULT 5");
+            cluster.runHelperCommand("wait", "--office", "1", "--timeout", "120s")
+                    .requireSuccess();
+
+            assertThat(changedTables).containsOnly(Set.of("customer"));
         }
     }
 

@@ -4,6 +4,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import java.sql.SQLException;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteJDBCLoader;
 import org.sqlite.SQLiteOpenMode;
 
 /** Opens and rolls back SQLite connections, to an office database or to a temporary one. */
@@ -14,6 +15,7 @@ public final class SqliteSessions {
 
     /** Opens a connection whose transactions are controlled by SQL statements alone. */
     public static SqlSession openSession(String location, String... setupStatements) throws SQLException {
+        loadNativeLibrary();
         SQLiteConfig config = new SQLiteConfig();
         config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
         config.setGetGeneratedKeys(false);
@@ -30,6 +32,15 @@ public final class SqliteSessions {
         } catch (SQLException e) {
             session.close();
             throw e;
+        }
+    }
+
+    /** The driver itself tries to extract its library only once, so it would never recover from a full disk. */
+    private static void loadNativeLibrary() throws SQLException {
+        try {
+            SQLiteJDBCLoader.initialize();
+        } catch (Exception e) {
+            throw new SQLException("cannot load the native library of SQLite: " + e.getMessage(), e);
         }
     }
 
