@@ -16,6 +16,10 @@ A reviewer (a model) noticed that a permanent index prevents an application's `D
 the delivery or retry pass.
 
 **Limit.** PostgreSQL lets only a table's owner index it, and only between the transactions that write to it. After 2 s the office logs the
-statement in a warning, and delivers without the index.
+statement in a warning, and delivers without the index. That stays open: PostgreSQL's own trigger queries the child once for each removed row, and only a
+superuser can disable it.
 
-**Test.** `UnindexedChildTest`.
+A SQLite office builds the index again in each retry pass with that many retained rows. For a million child rows that takes 0.8 s of CPU time, about as long as the
+20 scans from which on it is built.
+
+**Test.** `UnindexedChildTest`, whose `doesNotScanAnotherRolesTableForEachRemoval` is expected to fail.

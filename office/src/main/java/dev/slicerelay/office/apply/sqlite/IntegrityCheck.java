@@ -5,6 +5,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.sqlite.ProgressHandler;
@@ -18,6 +19,7 @@ final class IntegrityCheck {
     private static final Pattern DAMAGE_MESSAGE = Pattern.compile(
             "\\*{3} in database|row \\d+ (missing|values differ) from index|wrong # of entries|row not in PRIMARY KEY order|rowid not at end");
 
+    private static final String ENTRY_MESSAGE = "(row \\d+ (missing|values differ) from|wrong # of entries in) index ";
     private static final Pattern PAGE_DAMAGE_MESSAGE = Pattern.compile("\\*{3} in database");
     private static final String COMPUTED_INDEXES = SqlText.loadResource("sqlite/computed-indexes");
 
@@ -25,14 +27,11 @@ final class IntegrityCheck {
 
     /**
      * Throws if the pages of {@code table} or of its indexes are damaged, or if {@code comparesIndexEntries} and an index lacks a row.
-     * Only pages are checked if an index is computed, because the application's SQLite may compute other entries from the same rows.
+     * Only the pages of a computed index are checked, because the application's SQLite may compute other entries from the same rows.
      */
     static void checkTable(
             SqlSession session, TableName table, boolean comparesIndexEntries, BooleanSupplier isCancelled)
             throws SQLException {
-        boolean hasComputedIndex = session.hasRows(COMPUTED_INDEXES, table.name());
-        String pragma = comparesIndexEntries && !hasComputedIndex ? "integrity_check" : "quick_check";
-        Pattern damageMessage = hasComputedIndex ? PAGE_DAMAGE_MESSAGE : DAMAGE_MESSAGE;
         ProgressHandler.setHandler(session.getConnection(), PROGRESS_INSTRUCTION_COUNT, new ProgressHandler() {
             @Override
             protected int progress() {
@@ -40,12 +39,14 @@ final class IntegrityCheck {
             }
         });
         try {
-            session.scanRows("PRAGMA main." + pragma + "(" + table.toSql() + ")", result -> {
-                if (damageMessage.matcher(result.getString(1)).lookingAt()) {
-                    throw new SQLException(
-                            "the database file is damaged in this table or one of its indexes; run PRAGMA integrity_check");
+            if (!session.hasRows(COMPUTED_INDEXES, table.name())) {
+                runCheck(session, comparesIndexEntries ? "integrity_check" : "quick_check", table, DAMAGE_MESSAGE);
+            } else {
+                runCheck(session, "quick_check", table, PAGE_DAMAGE_MESSAGE);
+                if (comparesIndexEntries) {
+                    checkPlainIndexes(session, table);
                 }
-            });
+            }
         } catch (SQLException e) {
             // The check cannot be compiled if an index needs a function or collation of the application.
             if (e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code) {
@@ -54,6 +55,30 @@ final class IntegrityCheck {
         } finally {
             ProgressHandler.clearHandler(session.getConnection());
         }
+    }
+
+    private static void checkPlainIndexes(SqlSession session, TableName table) throws SQLException {
+        List<String> namePatterns = session.queryList(
+                "SELECT name FROM pragma_index_list(?1) WHERE name NOT IN (" + COMPUTED_INDEXES + ")",
+                result -> Pattern.quote(result.getString(1)),
+                table.name());
+        if (!namePatterns.isEmpty()) {
+            runCheck(
+                    session,
+                    "integrity_check",
+                    table,
+                    Pattern.compile(ENTRY_MESSAGE + "(" + String.join("|", namePatterns) + ")\\z"));
+        }
+    }
+
+    private static void runCheck(SqlSession session, String pragma, TableName table, Pattern damageMessage)
+            throws SQLException {
+        session.scanRows("PRAGMA main." + pragma + "(" + table.toSql() + ")", result -> {
+            if (damageMessage.matcher(result.getString(1)).lookingAt()) {
+                throw new SQLException(
+                        "the database file is damaged in this table or one of its indexes; run PRAGMA integrity_check");
+            }
+        });
     }
 
     /** Throws if a page is both free and in use. SQLite would allocate it without an error, and overwrite its rows. */

@@ -65,6 +65,16 @@ class DamagedFileTest {
     }
 
     @Test
+    void comparisonFailsOnAWrongEntryBesideAnExpressionIndex() throws Exception {
+        office.executeSql("CREATE INDEX by_length ON item (length(name))");
+        int end = findRootPage("by_name") * pageSize;
+        editFile(file -> file.put(end - 1, (byte) 0));
+
+        assertThatThrownBy(() -> office.computeDifference(List.of("item|1|apple")))
+                .hasMessageContaining("damaged");
+    }
+
+    @Test
     void comparisonOfALargeSliceFailsOnAWrongIndexEntry() throws Exception {
         office.executeSql(
                 "DROP INDEX by_name",
