@@ -22,7 +22,8 @@ Encoding the ancestry in the 32 bits of a lineage was rejected. A generation cou
 time gives two restores of one backup the same lineage.
 
 **Cost.** An office needs a second `accept-history` if the restore lost its lineage, nobody has reported that, and the server has restarted since the acceptance. The
-source cannot tell that restart from a restore.
+source cannot tell that restart from a restore: the data directory can be identical, and only clocks order the unknown lineage against the acceptance. Trusting them is the
+bug above, which loses rows, whereas this one costs a command.
 
 **Tests.** `HistoryTest.acceptanceUnderFastClockSupersedesNoLaterLoss` and the two after it, `RestoredPauseTest.acceptanceCoversLineageThatOnlyPausedOfficeReports`.
 `HistoryTest.unreportedLineageNeedsAcceptanceAfterRestart` is expected to fail.

@@ -10,4 +10,7 @@
 their last position with a change. The first cannot tell a lost delete from a new insert, and the second changes the protocol and the office's state. Neither was
 built. Offices keep their rows, and `status` names the command.
 
+No fix within the relay is exact. Suppose that the lost horizon had deleted a row instead, and the new primary inserts none. Its tables and the office's Hello can be the
+same as here, so a rule that admits this office also rewinds that one silently.
+
 **Test.** `HistoryTest.promotedStandbyLacksHorizonWithoutChanges` is expected to fail.

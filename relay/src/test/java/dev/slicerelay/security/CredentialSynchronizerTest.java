@@ -12,6 +12,7 @@ import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -267,6 +268,25 @@ class CredentialSynchronizerTest {
         runRelay("informed");
 
         assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::suspended).containsExactly(false, false);
+    }
+
+    @Test
+    void lostTokenIsSuspendedAfterLostRenameAndRewrite() throws Exception {
+        commitAndTrack("ALTER TABLE branch ADD city text, ADD size int;" + INSERT_LYON);
+        createBackup();
+        commitAndTrack("UPDATE branch SET city = 'Lyon Nord' WHERE id = 3");
+        commitAndTrack("ALTER TABLE branch ALTER size TYPE bigint");
+        createToken("3");
+        runRelay("informed");
+        restoreBackup();
+
+        security.restoreCredentials();
+        runRelay("informed");
+
+        boolean isSuspended = tokens.listTokens().getFirst().suspended();
+        KnownIssue.expectFailure(
+                "A restore that undoes a branch's rename can suspend its token",
+                () -> assertThat(isSuspended).isFalse());
     }
 
     @Test
