@@ -12,6 +12,7 @@ remove, which needs no order. With those of the stored rows, zero proves a copy,
 a record of another layout may have filled the column or passed a value from one row to another.
 
 Answering "unknown" after any later update of the key failed: the office then took the updated row for a renumbering itself.
+The first version counted every difference. Its author then found that a row inserted after the old column was abandoned disproved a committed copy, so inserts do not count.
 
 **Cost.** A relay reads the table's records of the migration once more while deliveries pause. This was not measured.
 

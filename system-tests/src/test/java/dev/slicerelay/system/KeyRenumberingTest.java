@@ -230,6 +230,23 @@ class KeyRenumberingTest {
                 .containsExactly("n1", "n2", "n3", "n4");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO item VALUES (NULL, 'a', 0, 2, 5), (6, 'b', 0, 2, 7); UPDATE item SET price = 1",
+                "UPDATE item SET id = NULL"
+            })
+    void unmaintainedPreviousColumnDoesNotDisproveACopy(String writes) {
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id > 2;" + formatNewColumn("id"));
+
+        deliverSql("ALTER TABLE item DROP CONSTRAINT item_pkey CASCADE, ALTER id DROP NOT NULL;" + writes + ";"
+                + REPLACE_KEY + ADD_FOREIGN_KEY);
+        deliverSql("UPDATE item SET branch_id = 1 WHERE id < 5");
+
+        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("n1", "n2", "n3", "n4");
+    }
+
     private void assertNoteKeepsItsParent(Database office) {
         deliverSql("UPDATE item SET branch_id = 1 WHERE name = 'n4'");
         String parentColumn = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')")

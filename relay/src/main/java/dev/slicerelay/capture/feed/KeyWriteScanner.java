@@ -47,6 +47,8 @@ final class KeyWriteScanner {
     private final Set<Long> updatedValues = new HashSet<>();
     private long differenceDelta;
     private boolean hasEqualValue;
+    private boolean hasInsertedDifference;
+    private boolean hasUpdatedDifference;
     private long keyUpdateCount;
     private boolean mayLackWrite;
 
@@ -86,9 +88,7 @@ final class KeyWriteScanner {
         }
         boolean isComplete = Horizons.coversRange(connection, start.horizon().position(), last.position());
         return scanners.stream()
-                .filter(scanner -> isComplete
-                        && !scanner.mayLackWrite
-                        && Collections.disjoint(scanner.removedValues, scanner.updatedValues))
+                .filter(scanner -> isComplete && scanner.isConclusive())
                 .map(KeyWriteScanner::getWrites)
                 .toList();
     }
@@ -159,8 +159,22 @@ final class KeyWriteScanner {
         return true;
     }
 
+    /** Records have no order, so the difference of an inserted row cannot be told from that of an updated one. */
+    private boolean isConclusive() {
+        return !mayLackWrite
+                && !(hasInsertedDifference && hasUpdatedDifference)
+                && Collections.disjoint(removedValues, updatedValues);
+    }
+
+    /** A row that was inserted with a difference has no previous key at any office. */
     private KeyWrites getWrites() {
-        return new KeyWrites(tableId, previousColumnId, columnId, differenceDelta, hasEqualValue, keyUpdateCount);
+        return new KeyWrites(
+                tableId,
+                previousColumnId,
+                columnId,
+                hasInsertedDifference ? 0 : differenceDelta,
+                hasEqualValue,
+                keyUpdateCount);
     }
 
     private final class LeafScanner {
@@ -190,11 +204,23 @@ final class KeyWriteScanner {
             }
             int fieldCount = parser.findDelimiters(row);
             if (fieldCount == layouts.getMaxFieldCount()) {
-                differenceDelta += countDifferences(newRow) - countDifferences(oldRow);
+                addCompleteRecord(oldRow, newRow);
             } else if (oldRow != null && !mayLackWrite) {
                 layouts.findFields(columnId, fieldCount).get(0, fieldCount).stream()
                         .forEach(candidate -> addChange(
                                 readValue(oldRow, candidate), newRow == null ? null : readValue(newRow, candidate)));
+            }
+        }
+
+        private void addCompleteRecord(@Nullable ByteBuffer oldRow, @Nullable ByteBuffer newRow) {
+            int delta = countDifferences(newRow) - countDifferences(oldRow);
+            differenceDelta += delta;
+            hasInsertedDifference |= oldRow == null && delta > 0;
+            if (oldRow != null && newRow != null && delta != 0) {
+                hasUpdatedDifference = true;
+                // The previous column no longer has the key that the relay knows.
+                mayLackWrite |= !Objects.equals(
+                        parser.readValue(oldRow, previousField), parser.readValue(newRow, previousField));
             }
         }
 
