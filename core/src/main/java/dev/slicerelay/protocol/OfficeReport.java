@@ -41,6 +41,19 @@ public record OfficeReport(
                 position, rowCount, parkedCount, heldCount, retainedCount, stubTableIds, auditRequested, error);
     }
 
+    public OfficeReport withError(String newError) {
+        return new OfficeReport(
+                position,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                stubTableIds,
+                auditRequested,
+                newError,
+                warnings);
+    }
+
     public long countExceptions() {
         return parkedCount + heldCount + retainedCount;
     }

@@ -174,6 +174,16 @@ public final class Installer {
             return installed.get();
         }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
+            // A former name in a repeated file may now denote another object.
+            if (installed.isPresent()
+                    && installed.get().text().equals(rules.getText())
+                    && !RulesRewriter.updateNames(
+                                    snapshot,
+                                    rules.getText(),
+                                    installed.get().compilation().bindings())
+                            .equals(rules.getText())) {
+                return installed.get();
+            }
             return new CompiledRules(
                     rules.getText(),
                     RulesCompiler.rebind(

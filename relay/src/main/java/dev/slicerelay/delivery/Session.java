@@ -299,6 +299,8 @@ final class Session implements Link.Listener {
         if (!isLedgerDetached()) {
             LOG.warn("Closing the connection of office {}: {}", hello.officeId(), failure.toString());
             LOG.debug("Cause of the closed connection", failure);
+            // Between its attempts, the office would otherwise count as stopped.
+            report = report.withError("its relay could not prepare a delivery; the relay's log has the cause");
         }
         if (failure instanceof MalformedDataException) {
             rejectOffice(Rejection.Reason.PROTOCOL_ERROR, "the relay could not decode its input");

@@ -19,10 +19,12 @@ import dev.slicerelay.rules.KeySpelling;
 import dev.slicerelay.source.Source;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -30,6 +32,9 @@ import java.util.stream.Stream;
 
 /** Answers operators from this process's replica and sessions. */
 final class LocalOperations implements RelayOperations {
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(50);
+
     private final Source source;
     private final Replica replica;
     private final CapacityMonitor capacity;
@@ -131,6 +136,7 @@ final class LocalOperations implements RelayOperations {
 
     @Override
     public RowStatus explainRow(String officeId, String table, List<String> key) {
+        boolean isReady = waitUntilReady();
         Replica.LoadedStore store = requireContents();
         Schema schema = store.ledger().getSchema();
         int tableIndex = schema.resolveTable(table);
@@ -138,7 +144,8 @@ final class LocalOperations implements RelayOperations {
             byte[] encodedKey = KeySpelling.parseKey(source, schema.getTable(tableIndex), key);
             RowExplanation explanation = store.sliceStore()
                     .explainRow(store.sliceStore().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
-            return new RowStatusReader(source, store, officeId, tableIndex).readStatus(encodedKey, explanation);
+            return new RowStatusReader(source, store, isReady, officeId, tableIndex)
+                    .readStatus(encodedKey, explanation);
         } catch (SQLException e) {
             throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
         }
@@ -182,6 +189,18 @@ final class LocalOperations implements RelayOperations {
         } catch (SQLException e) {
             throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Returns false if the relay has no store, or stays unready for {@link #READY_TIMEOUT}. */
+    private boolean waitUntilReady() {
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        while (!hub.isReady()) {
+            if (replica.getLoadedStore() == null || System.nanoTime() - deadlineNanos >= 0) {
+                return false;
+            }
+            LockSupport.parkNanos(READY_POLL_INTERVAL.toNanos());
+        }
+        return true;
     }
 
     private Replica.LoadedStore requireContents() {

@@ -24,7 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Determines from the ledger and the reported exceptions what an office holds of one row. */
-record RowStatusReader(Source source, Replica.LoadedStore store, String officeId, int tableIndex) {
+record RowStatusReader(
+        Source source, Replica.LoadedStore store, boolean isRelayReady, String officeId, int tableIndex) {
     private static final Duration EXCEPTION_LIST_TIMEOUT = Duration.ofSeconds(30);
 
     RowStatus readStatus(byte[] key, RowExplanation explanation) throws SQLException {
@@ -99,7 +100,7 @@ record RowStatusReader(Source source, Replica.LoadedStore store, String officeId
         Position position = fleet.getPosition(officeId);
         if (position.equals(Position.NONE)) {
             return inSlice ? State.UNDELIVERED : State.ABSENT;
-        } else if (fleet.source().blocked()) {
+        } else if (!isRelayReady || fleet.source().blocked()) {
             return State.UNKNOWN;
         }
         AtomicBoolean held = new AtomicBoolean();

@@ -127,6 +127,25 @@ class InstallerTest {
     }
 
     @Test
+    void upgradeKeepsARenamedLabelWhoseNameWasReused() throws SQLException {
+        String rules = "{offices: branch, rules: [{table: unit, all_offices: true, where: \"status <> 'private'\"}]}";
+        database.execute("""
+                CREATE TYPE status AS ENUM ('public', 'private');
+                ALTER TABLE unit ADD status status DEFAULT 'public';
+                UPDATE unit SET status = 'private' WHERE id = 2""");
+        TestFeed.installRules(database, rules);
+        database.execute("""
+                ALTER TYPE status RENAME VALUE 'private' TO 'restricted';
+                ALTER TYPE status ADD VALUE 'private';
+                UPDATE slicerelay.installation SET format_version = 5, bindings = bindings::jsonb - 'predicates' || '{"version": 2}'""");
+
+        TestFeed.installRules(database, rules);
+
+        assertThat(database.queryRows("SELECT bindings::jsonb #>> '{labels, 0, 0, text}' FROM slicerelay.installation"))
+                .containsExactly("restricted");
+    }
+
+    @Test
     void refusesSchemaOfLaterRelease() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("unit"));
         database.execute("UPDATE slicerelay.installation SET format_version = 99");
