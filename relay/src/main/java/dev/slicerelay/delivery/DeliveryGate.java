@@ -53,6 +53,10 @@ final class DeliveryGate {
         int table() {
             return limit.table();
         }
+
+        long countDeletes() {
+            return rowCount + insertCount;
+        }
     }
 
     DeliveryGate(
@@ -138,22 +142,28 @@ final class DeliveryGate {
     boolean needsRemovalCheck(Transfer transfer, SessionSchema schema) {
         return !transfer.isStale()
                 && !transfer.getTarget().equals(checkedTarget)
-                && (!listRemovals(transfer, _ -> 0).isEmpty()
+                && (listRemovals(transfer, _ -> 0).stream()
+                                .anyMatch(removal -> removal.countDeletes() > 0 || schema.needsMigration())
                         || !listUnvalidatedKeys(transfer, schema).isEmpty());
     }
 
     /** Pauses the office if {@code transfer} exceeds a limit. It counts the remaining rows, so a worker calls it. */
     void checkRemovals(Transfer transfer, SessionSchema schema) {
-        List<TableLimit> limits = new ArrayList<>();
-        for (Removal removal : listRemovals(transfer, countNewOrphans(transfer, schema))) {
+        List<Removal> removals = listRemovals(transfer, countNewOrphans(transfer, schema));
+        for (Removal removal : removals) {
             if (removal.rowCount() > 0 && refuseIfExceeded(transfer, removal)) {
                 break;
             }
-            if (removal.table() >= 0 && needsOfficeCheck(transfer, removal)) {
-                limits.add(removal.limit());
-            }
         }
-        officeLimits = List.copyOf(limits);
+        // The office counts the whole delivery, so it would also refuse what a resume has permitted.
+        if (!removalRefused && !isExempt(transfer.getFrom())) {
+            // A new foreign key removes and holds the children of a row that the office refuses.
+            officeLimits = removals.stream()
+                    .filter(removal ->
+                            removal.table() >= 0 && (schema.needsMigration() || needsOfficeCheck(transfer, removal)))
+                    .map(Removal::limit)
+                    .toList();
+        }
         checkedTarget = transfer.getTarget();
     }
 
@@ -197,29 +207,17 @@ final class DeliveryGate {
 
     /** Returns whether {@code removal} would exceed its limit if the office refused every insert, and had all its exceptions in that table. */
     private boolean needsOfficeCheck(Transfer transfer, Removal removal) {
-        OfficeReport report = latestReport.get();
-        long absentCount = removal.insertCount() + report.parkedCount() + report.heldCount();
-        if (absentCount == 0) {
+        long absentCount = removal.insertCount() + countRefusedRows();
+        if (absentCount == 0 || removal.countDeletes() <= 0) {
             return false;
         }
-        long minRemainingCount = computeMinSliceCount(removal, removal.rowCount() + removal.insertCount(), absentCount);
-        return countRemainingRows(transfer, removal.table(), minRemainingCount) < minRemainingCount
-                && !areDeletesPermitted(transfer, removal.limit());
+        long minRemainingCount = computeMinSliceCount(removal, removal.countDeletes(), absentCount);
+        return countRemainingRows(transfer, removal.table(), minRemainingCount) < minRemainingCount;
     }
 
-    /** Returns whether a {@code resume} covers the deletes of {@code transfer}, because those that followed it are within {@code limit}. */
-    private boolean areDeletesPermitted(Transfer transfer, TableLimit limit) {
-        if (!isExempt(transfer.getFrom())) {
-            return false;
-        }
-        long resumeHorizon = policyState.get().policy().getPause(officeId).resumeHorizon();
-        try (SliceView head = transfer.getLedger().openView(officeId)) {
-            return transfer.getTarget().horizon() <= resumeHorizon
-                    || countChanges(transfer.getLedger(), head, limit.table(), resumeHorizon)
-                            .filter(changes -> head.countRows(limit.table(), Long.MAX_VALUE) - changes.insertCount
-                                    >= limit.computeMinRemainingCount(changes.deleteCount))
-                            .isPresent();
-        }
+    private long countRefusedRows() {
+        OfficeReport report = latestReport.get();
+        return report.parkedCount() + report.heldCount();
     }
 
     /** Returns whether a {@code resume} covers {@code removal}, because the part of it that followed the resume is within the limit. */
@@ -343,7 +341,6 @@ final class DeliveryGate {
                 removals.add(new Removal(new TableLimit(-1, limit), discarded.tableName(), discarded.rowCount(), 0, 0));
             }
         }
-        removals.removeIf(removal -> removal.rowCount() + removal.insertCount() <= 0);
         return removals;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import java.util.List;
@@ -135,6 +136,60 @@ final class RemovalCountTest {
 
         assertThat(countPricesAfterWait(office)).isEqualTo(50);
         assertThat(cluster.runHelperCommand("status").stdout()).contains("26 of 50 rows");
+    }
+
+    @Test
+    void limitCountsRowsThatAValidForeignKeyHoldsBehindAParkedRow() {
+        OfficeProcess office = startRefusingOffice(DatabaseKind.POSTGRESQL);
+        office.getDatabase().execute("ALTER TABLE unit ADD CHECK (id <> 0)");
+
+        fixture.commitSql(
+                "INSERT INTO unit VALUES (0); ALTER TABLE price ADD FOREIGN KEY (base_unit_id) REFERENCES unit");
+
+        assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("100 of 100 rows");
+    }
+
+    @Test
+    void resumePermitsItsRemovalAfterALaterReplacement() {
+        assertThat(countPricesAfterResume("UPDATE price SET id = id + 100")).isEqualTo(20);
+    }
+
+    @Test
+    void resumePermitsALaterRefusedReplacement() {
+        long priceCount = countPricesAfterResume("UPDATE price SET id = id + 1000");
+
+        KnownIssue.expectFailure(
+                "`resume` also permits later replacements that the office refuses",
+                () -> assertThat(priceCount).isPositive());
+    }
+
+    @Test
+    void deleteOfParkedRowsPausesTheOffice() {
+        OfficeProcess office = startRefusingOffice(DatabaseKind.SQLITE);
+        fixture.commitSql("INSERT INTO price SELECT n, 1, 1, 0 FROM generate_series(1001, 1200) n");
+        cluster.waitForOffices(List.of(office));
+
+        fixture.commitSql("DELETE FROM price WHERE id > 1000");
+
+        assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        String status = cluster.runHelperCommand("status").stdout();
+        KnownIssue.expectFailure(
+                "Deleting parked rows counts towards `max_removal_percent`",
+                () -> assertThat(status).doesNotContain("200 of 300 rows"));
+    }
+
+    /** Permits a removal of 80 rows while the office is stopped, and then runs {@code laterSql}. */
+    private long countPricesAfterResume(String laterSql) {
+        OfficeProcess office = startRefusingOffice(DatabaseKind.SQLITE);
+        fixture.commitSql("DELETE FROM price WHERE id > 20");
+        assertThat(countPricesAfterWait(office)).isEqualTo(100);
+        office.stop();
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        fixture.commitSql(laterSql);
+        cluster.waitForOffices(List.of(cluster.startOffice("2", DatabaseKind.SQLITE)));
+        office.start();
+        return countPricesAfterWait(office);
     }
 
     /** Starts an office that refuses each price with an id above 1000. */
