@@ -12,4 +12,8 @@ the table renumbered, its new key is unknown. That value stays saved under the c
 Retiring the foreign key for an absent parent failed. If the two keys are equal in all stored rows, the office keeps one column for both, so there is no old
 column to stay with. It would also have refused every new child.
 
+**Open.** An independent tester of the fix (a model) found a gap. A parent that the office cannot identify counts as present, but the same delivery deletes it.
+The value then stays saved without the suffix, and the foreign key stays on an empty retired column. Before the fix, the value named another parent.
+No repair was attempted, for lack of time: `KeyReplacement` would have to detach the saved references to each row that gets a placeholder. `OpenKeyIssuesTest` shows it.
+
 **Test.** `KeyReuseTest.savedReferenceKeepsItsRenumberedParent`.

@@ -125,6 +125,25 @@ class OpenKeyIssuesTest extends OfficeTestBase {
                 () -> assertThat(shelves).containsExactly("s2"));
     }
 
+    @Test
+    void savedReferenceToAnUnidentifiedRowRetiresNoForeignKey() throws SQLException {
+        String part = "part: id integer";
+        office.setSchema(TestSchemas.parseSchema("item: id integer; new_id bigint", part));
+        office.reconcileRows("item|1|1", "item|2|3", "item|3|2", "part|1");
+        office.executeSql(
+                "ALTER TABLE part ADD COLUMN spare_id integer REFERENCES item (id)", "UPDATE part SET spare_id = 2");
+        office.deliverChanges("-part|1");
+        office.setKeyComparison(1, 3, false);
+        office.setSchema(TestSchemas.parseSchema("item: id#3 integer; new_id#2 bigint", part));
+        office.reconcileRows("item|1|1", "item|3|3", "item|2|2");
+        List<String> rows = office.queryRows("SELECT * FROM item WHERE id = 1");
+
+        // A fourth column is id_retired.
+        KnownIssue.expectFailure(
+                "A saved reference to an unidentified row retires its foreign key",
+                () -> assertThat(rows.getFirst().split("\\|", -1)).containsExactlyInAnyOrder("1", "1", "s1"));
+    }
+
     private void migrateTable(String table, String... rows) {
         office.setSchema(TestSchemas.parseSchema(table));
         office.reconcileRows(rows);
