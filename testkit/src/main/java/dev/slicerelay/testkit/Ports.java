@@ -4,7 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,8 +39,10 @@ public final class Ports {
     private static void reservePort(int port) throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         RESERVATIONS.put(port, new DatagramSocket(port, loopback));
-        try {
-            new ServerSocket(port, 1, loopback).close();
+        // A starting child process briefly inherits the probe. That blocks the port only if the probe listens.
+        try (Socket probe = new Socket()) {
+            probe.setReuseAddress(true);
+            probe.bind(new InetSocketAddress(loopback, port));
         } catch (IOException e) {
             releasePort(port);
             throw e;
