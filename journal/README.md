@@ -307,3 +307,27 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [The guard against REPLACE scanned its table for each written row](bug-replace-guard-scans-table.md)
 - [One retained row changed the results for all live rows](bug-retained-row-changes-column-type.md)
 - [A view with USING does not follow its column](bug-using-view-stops-rename.md)
+- [`init` sent the excluded columns of a detached partition](bug-detached-partition-exclusion.md)
+- [`status` showed a frozen relay as ready for 90 seconds](bug-frozen-relay-shown-as-up.md)
+- [A relay with a full disk made a running office look stopped](bug-full-relay-hides-office.md)
+- [A test sometimes could not bind the port that it had just allocated](bug-inherited-port-probe.md)
+- [A view that joins on a key stopped the change of its type](bug-join-view-stops-key-type.md)
+- [A listener took a migration for an idle delivery](bug-listener-misses-migration.md)
+- [An embedded office that started on a full disk never recovered](bug-native-library-on-full-disk.md)
+- [The token of a branch that closed before an upgrade served the next one](bug-office-closed-before-upgrade.md)
+- [A restore without the schema `slicerelay` gave a token the earlier branch's rows](bug-partial-restore-undoes-id-reuse.md)
+- [A row whose key equalled a placeholder replaced the retained row](bug-placeholder-collision.md)
+- [A redeployed application lost its SQLite locks](bug-redeployment-releases-locks.md)
+- [A restore undid the exclusions of a later `init`](bug-restore-loses-init.md)
+- [A restore that undoes a branch's rename can suspend its token](bug-restore-suspends-renamed-branch.md)
+- [A change of type rounded the reference of a retained row](bug-retained-reference-rounded.md)
+- [`accept-history` discarded a pending token rotation](bug-rotation-after-restore.md)
+- [A saved local reference got another parent after a renumbering](bug-saved-reference-renumbered.md)
+- [`start()` waited for a relay](bug-start-waits-for-relay.md)
+- [A column of a STRICT table loses its affinity](bug-strict-column-affinity.md)
+- [A migration changed what `follow: false` meant for a declared reference](bug-unfollowed-declared-reference.md)
+- [A table swap ended `follow: false`](bug-unfollowed-key-of-replaced-table.md)
+- [After a restore, a relay that had missed a rotation made offices exit](bug-uninformed-relay-ends-office.md)
+- [The console of an unready relay called an outdated row delivered](bug-unready-console-explanation.md)
+- [An upgrade bound a predicate to a reused enum label](bug-upgrade-rebinds-reused-label.md)
+- [`wait` and `verify` skipped running offices after an outage of relays](bug-wait-after-relay-outage.md)
