@@ -28,8 +28,12 @@ An independent tester of the core (a model) let such a restore complete, which r
 another relation now needs `accept-history` or `init` (`restoreOfAllTablesAwaitsAcceptHistory`).
 
 The next such tester (a model) captured one table that was newer than the dump, so that not every table was replaced. The offices table and more than half of all
-captured tables now suffice (`completedRestoreThatLeavesNewerTableNeedsAcceptance`). A migration that swaps that many tables at once needs the command too. A restore
+captured tables now suffice (`completedRestoreThatLeavesNewerTableNeedsAcceptance`). A restore
 of fewer tables is a change like any other. Comparing object ids to find the newer tables was rejected, because any earlier swap upsets their order.
+
+That first also stopped a migration that swapped as many tables, as another independent tester (a model) showed. Tables whose row types one transaction has altered, as a
+rename does, now count as swapped (`swapOfMostTablesNeedsNoAcceptance`). A restore in one transaction that changes their owner leaves the same catalog, and stays open
+(`singleTransactionRestoreThatChangesOwnersIsTakenForSwap`).
 
 **Interrupted restores.** A restore that failed at a primary key, because a newer table references it, was too short for any relay to see its session. But it had
 dropped the capture triggers, which no migration does. A table that has lost both its foreign keys and its trigger is now evidence by itself. So is `psql` waiting

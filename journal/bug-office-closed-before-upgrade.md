@@ -4,7 +4,8 @@
 
 **Cause.** The tracking of offices began with the present rows, so that insertion looked like the first.
 
-**Fix.** The migration records each id that has a token and no row as deleted, with values that equal no others.
+**Fix.** `init` records each id that has an older token and no row as deleted, with values that equal no others. Doing so only in the migration missed an `init` that ended
+after it, as another independent tester (a model) showed.
 
 **Cost.** If the same branch returns, it needs `token reinstate`. Its values were never recorded.
 

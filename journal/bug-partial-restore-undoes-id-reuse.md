@@ -4,9 +4,13 @@
 
 **Cause.** The source had lost no token, so [nothing compared its row](bug-restore-undoes-id-reuse.md). To the tracking of offices, the restore was a swap that renamed a branch.
 
-**Fix.** When a catalog replaces most tables, each row that was inserted since the first `init` is compared with the restored one. Its tokens are suspended if no identifying
-value has stayed, or if most have changed and the id has had a suspended or revoked token. Requiring such a token failed the tester's case, in which Rome never had one.
+**Fix.** When a catalog replaces most tables, each row that was inserted since the first `init` is compared with the restored one. Its tokens are suspended if most identifying
+values have changed and the id has a suspended token, or if all have and its tokens were once revoked.
 
-**Cost.** If such a restore undoes a change of all identifying values of such a branch, it needs `token reinstate`.
+**Failed.** A version without such evidence also covered the tester's script, in which Rome never had a token. Another independent tester (a model) showed that it emptied an
+office whose branch had only been renamed, so it was undone.
+
+**Still open** if the earlier branch had no token, or one that was revoked by its id. The source keeps no other record of a reuse, and adding one needs a new source schema.
+`restoreOfUserTablesKeepsOnlyTokenOfId` expects that failure.
 
 **Test.** `CredentialSynchronizerTest.restoreOfUserTablesSuspendsTokenWhoseIdReturnsToEarlierBranch`.

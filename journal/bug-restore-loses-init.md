@@ -9,6 +9,9 @@
 **Fix.** A relay saves the latest rules in its file `saved-rules` (`LostRulesGuard`). It stops if the source has lost their revision or position, and has an earlier
 text with a selecting entry that they lack, or without one of their exclusions. `status` names `init`. A lost `init` that only added rules stops nothing.
 
+Another independent tester (a model) showed that the restored rules were then delivered while those of the next `init` were pending. The relay now activates these first
+(`HistoryTest.restoredRulesAreNotDeliveredWhileLostOnesArePending`).
+
 **Rejected.** Writing the rules back, because they may not fit the restored schema. A pause of all offices, which `status` could not explain, so that the operator would resume.
 
 **Cost.** Such a restore needs `init`. Entries are compared as text, so a rewritten predicate counts as narrower. A relay without its old directory cannot know.

@@ -7,6 +7,7 @@ If the key existed first, dropping it ended the reference.
 
 **Cause.** The entry covers declared references only if the columns have no foreign key, and each compilation decided that again.
 
-**Fix.** The bindings keep the first decision for as long as the rules have both entries, also through `init`.
+**Fix.** The bindings keep the first decision for as long as the rules have both entries, also through `init`. The first version lost it when the file took a column's new
+name, as another independent tester (a model) showed.
 
 **Tests.** `StaleNameTest.unfollowedDeclaredReferenceStaysSoWhenItsForeignKeyIsAdded` and the one after it.

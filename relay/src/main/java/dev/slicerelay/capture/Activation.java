@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -36,6 +37,13 @@ public final class Activation {
     /** Activates the pending definition if no relay has a store that could prepare it. Returns whether it did. */
     static boolean activateWithoutRelays(Connection connection) throws SQLException {
         return activateQueryResult(connection, "find-unleased-definition.sql");
+    }
+
+    /** Activates the rules of the last init, which no relay need have prepared. */
+    public static void activateInstalledRules(Source source, Connection connection) throws SQLException {
+        Horizons.appendHorizon(source);
+        activateDefinition(connection, Installation.readDefinition(source).id());
+        Horizons.appendHorizon(source);
     }
 
     private static boolean activateQueryResult(Connection connection, String resource, Object... parameters)

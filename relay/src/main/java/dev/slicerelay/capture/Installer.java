@@ -21,7 +21,6 @@ import java.util.function.Consumer;
 public final class Installer {
     private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofMinutes(10);
     private static final RetryLimit RETRY_LIMIT = new RetryLimit(LOCK_RETRY_TIMEOUT);
-    private static final int FIRST_OFFICE_TRACKING_VERSION = 5;
 
     private final Source source;
 
@@ -51,7 +50,6 @@ public final class Installer {
             // A restored dump of an older schema is migrated too, because accept-history needs the current one.
             List<String> scripts = new ArrayList<>(extraScripts);
             scripts.add(RestoreMarker.CREATION_SCRIPT);
-            boolean lacksOfficeRows = SourceSchema.readVersion(connection) < FIRST_OFFICE_TRACKING_VERSION;
             SourceSchema.migrateSchema(connection, scripts, LOCK_RETRY_TIMEOUT);
             // The dry run of accept-history cannot compile bindings of version 1.
             if (Installation.hasNewOrigin(connection)
@@ -74,9 +72,7 @@ public final class Installer {
             if (Activation.activateWithoutRelays(connection)) {
                 CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             }
-            if (lacksOfficeRows) {
-                Sql.executeScript(connection, Sql.getResource(Installer.class, "record-closed-offices.sql"));
-            }
+            Sql.executeScript(connection, Sql.getResource(Installer.class, "record-closed-offices.sql"));
             SourceSchema.disableRetiredFunctions(connection, LOCK_RETRY_TIMEOUT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, readNeededTableIds()));
             triggers.normalizeTriggers();

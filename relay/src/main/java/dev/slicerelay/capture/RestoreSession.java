@@ -76,7 +76,7 @@ final class RestoreSession {
                 throw createRefusal();
             }
         }
-        if (target.replacesMostTablesOf(bindings)) {
+        if (hasRestoredTables(snapshot, target, bindings)) {
             requireAccepted(snapshot);
         }
         if (target.replacesMostTablesOf(activeBindings)
@@ -91,9 +91,23 @@ final class RestoreSession {
                 && (target.lacksReferenceOf(bindings) || target.lacksReferenceOf(readActiveBindings(snapshot)))) {
             throw createRefusal();
         }
-        if (target.replacesMostTablesOf(bindings)) {
+        if (hasRestoredTables(snapshot, target, bindings)) {
             requireAccepted(snapshot);
         }
+    }
+
+    /** Returns whether all captured tables were replaced, or most were and not by a swap. */
+    private static boolean hasRestoredTables(Connection snapshot, Compilation target, String bindings)
+            throws SQLException {
+        if (!target.replacesMostTablesOf(bindings)) {
+            return false;
+        }
+        long[] newIds = target.listNewRelationIds(bindings).stream()
+                .mapToLong(Long::longValue)
+                .toArray();
+        return newIds.length == target.identities().size()
+                || !Sql.queryOneRow(
+                        snapshot, getStatement("were-tables-swapped.sql"), row -> row.getBoolean(1), (Object) newIds);
     }
 
     private static ConfigurationException createRefusal() {

@@ -51,12 +51,18 @@ public record Compilation(
      * A restore leaves the tables that are newer than its dump.
      */
     public boolean replacesMostTablesOf(String otherBindings) {
+        List<Long> newIds = listNewRelationIds(otherBindings);
+        return newIds.size() > Math.max(1, identities.size() / 2)
+                && newIds.contains(identities.get(definition.officesTable()).relationId());
+    }
+
+    /** Returns the object ids of the captured tables that {@code otherBindings} do not know. */
+    public List<Long> listNewRelationIds(String otherBindings) {
         Set<Long> others = listRelationIds(otherBindings);
-        long replacedCount = identities.stream()
-                .filter(table -> !others.contains(table.relationId()))
-                .count();
-        return replacedCount > Math.max(1, identities.size() / 2)
-                && !others.contains(identities.get(definition.officesTable()).relationId());
+        return identities.stream()
+                .map(TableIdentity::relationId)
+                .filter(id -> !others.contains(id))
+                .toList();
     }
 
     /** Returns whether every captured table has a relation of {@code otherBindings}. */

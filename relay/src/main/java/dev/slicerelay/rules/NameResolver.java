@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.rules.Bindings.BoundTable;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -245,6 +246,33 @@ final class NameResolver {
     /** Returns the previous binding of {@code tableName}, if that denoted {@code table}. */
     Optional<BoundTable> findBinding(Name tableName, SourceTable table) {
         return findPreviousBinding(tableName).filter(binding -> binding.id() == table.id());
+    }
+
+    /** Returns the binding key that {@code entry} has in the previous rules, which may have had other names for its columns and parent. */
+    String formatPreviousBindingKey(RulesFile.ReferenceEntry entry) {
+        if (followsBindings) {
+            return entry.formatBindingKey();
+        }
+        List<String> columnNames = entry.columns().stream()
+                .map(name -> listPreviousBindings(entry.table()).stream()
+                        .flatMap(binding -> binding.columns().entrySet().stream())
+                        .filter(bound -> bound.getValue()
+                                == resolveColumn(entry.table(), name).id())
+                        .map(Map.Entry::getKey)
+                        .max(Comparator.comparing(name.text()::equals))
+                        .orElse(name.text()))
+                .toList();
+        Name parent = entry.parent();
+        return RulesFile.ReferenceEntry.formatBindingKey(
+                columnNames,
+                parent == null
+                        ? ""
+                        : previous.tables().entrySet().stream()
+                                .filter(bound -> bound.getValue().id()
+                                        == resolveTable(parent).id())
+                                .map(Map.Entry::getKey)
+                                .max(Comparator.comparing(parent.text()::equals))
+                                .orElse(parent.text()));
     }
 
     BoundTable getCurrentBinding(Name tableName) {

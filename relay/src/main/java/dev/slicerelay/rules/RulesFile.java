@@ -167,7 +167,11 @@ public final class RulesFile {
 
         /** Returns the name of an entry with {@code follow: false} in the bindings of its table. */
         String formatBindingKey() {
-            return "follow: false " + listTexts(columns) + " (" + (parent == null ? "" : parent.text()) + ")";
+            return formatBindingKey(listTexts(columns), parent == null ? "" : parent.text());
+        }
+
+        static String formatBindingKey(List<String> columnNames, String parentName) {
+            return "follow: false " + columnNames + " (" + parentName + ")";
         }
     }
 

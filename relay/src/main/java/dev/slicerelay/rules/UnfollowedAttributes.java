@@ -34,8 +34,12 @@ final class UnfollowedAttributes {
     List<Reference> bindFormerKeys(Optional<SourceTable> child) {
         List<Reference> keys = new ArrayList<>();
         Map<String, BoundExclusion> previous = new TreeMap<>();
-        resolver.listPreviousBindings(entry.table()).forEach(binding -> previous.putAll(binding.exclusions()));
-        previous.keySet().removeIf(name -> !name.startsWith(entry.formatBindingKey()));
+        String previousKey = resolver.formatPreviousBindingKey(entry);
+        resolver.listPreviousBindings(entry.table()).stream()
+                .flatMap(binding -> binding.exclusions().entrySet().stream())
+                .filter(bound -> bound.getKey().startsWith(previousKey))
+                .forEach(bound -> previous.put(
+                        entry.formatBindingKey() + bound.getKey().substring(previousKey.length()), bound.getValue()));
         previous.forEach((name, exclusion) -> exclusion.listTargets(identities).stream()
                 .filter(target -> !child.map(SourceTable::id)
                         .equals(Optional.of(target.table().id())))

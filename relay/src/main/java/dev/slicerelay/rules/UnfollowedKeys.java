@@ -67,7 +67,7 @@ final class UnfollowedKeys {
             ReferenceEntry entry, String entryId, List<Reference> declaredKeys, boolean hasForeignKey) {
         List<BoundTable> bindings = resolver.listPreviousBindings(entry.table());
         boolean wasCovered = bindings.stream()
-                .anyMatch(binding -> binding.unfollowedKeyNames().contains(entry.formatBindingKey()));
+                .anyMatch(binding -> binding.unfollowedKeyNames().contains(resolver.formatPreviousBindingKey(entry)));
         boolean wasFollowedBesideEntry = declaredKeys.stream().anyMatch(previous.references()::contains)
                 && (resolver.followsBindings()
                         || bindings.stream()

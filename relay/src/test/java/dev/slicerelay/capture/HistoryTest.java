@@ -80,6 +80,33 @@ class HistoryTest {
     }
 
     @Test
+    void restoredRulesAreNotDeliveredWhileLostOnesArePending(@TempDir Path directory) throws SQLException {
+        String narrowRules = "{offices: item, rules: [{table: item, all_offices: true, where: id <> 2}]}";
+        try (PostgresServer server = PostgresServer.start()) {
+            Database database = TestFeed.createDatabase(server, "CREATE TABLE item (id integer PRIMARY KEY)");
+            TestFeed.installRules(database, narrowRules.replace(", where: id <> 2", ""));
+            copyWhileStopped(server, server.getDataDirectory(), directory.resolve("backup"));
+            TestFeed.installRules(database, narrowRules);
+            try (TestFeed feed = TestFeed.start(database)) {
+                long narrowId = feed.sink.getDefinition().id();
+                copyWhileStopped(server, directory.resolve("backup"), server.getDataDirectory());
+                TestFeed.waitUntil(() -> feed.awaitBlockedReason().contains("has lost the rules"));
+                // Another relay's lease keeps init from activating the rules, which are never announced.
+                database.execute("""
+                        INSERT INTO slicerelay.journal_lease (reader, horizon, expires_at) VALUES ('other', 1, 'infinity');
+                        CREATE OR REPLACE VIEW slicerelay.pending_definition AS SELECT pending_definition AS id, pending_since, false AS announced
+                        FROM slicerelay.installation WHERE pending_definition IS NOT NULL""");
+
+                TestFeed.installRules(database, narrowRules);
+                database.execute("INSERT INTO item VALUES (1)");
+                TestFeed.waitUntil(() -> feed.getRows("item").contains("1"));
+
+                assertThat(feed.sink.getDefinition().id()).isEqualTo(narrowId);
+            }
+        }
+    }
+
+    @Test
     void acceptanceUnderFastClockSupersedesNoLaterLoss(@TempDir Path directory) throws SQLException {
         try (PostgresServer server = PostgresServer.start()) {
             Database database = createSource(server);

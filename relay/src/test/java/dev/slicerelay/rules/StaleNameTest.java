@@ -248,6 +248,10 @@ final class StaleNameTest {
 
         runInit(rules);
         assertThat(installed.definition().schema().foreignKeys()).isEmpty();
+
+        applyMigration("ALTER TABLE sale RENAME card_id TO paid_by");
+        runInit(rules.replace("card_id", "paid_by"));
+        assertThat(installed.definition().schema().foreignKeys()).isEmpty();
     }
 
     @Test

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Relays that have seen different changes, and a source that has lost them. Every read is a restart of a relay. */
 class CredentialSynchronizerTest {
@@ -165,14 +166,16 @@ class CredentialSynchronizerTest {
                 .containsExactly("rotated");
     }
 
-    @Test
-    void tokenOfBranchThatClosedBeforeUpgradeServesNoLaterBranch() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"4", "format_version"})
+    void tokenOfBranchThatClosedBeforeUpgradeServesNoLaterBranch(String version) throws Exception {
         commitAndTrack("ALTER TABLE branch ADD city text;" + INSERT_LYON);
         createToken("1");
         createToken("3");
         commitAndTrack("DELETE FROM branch WHERE id = 3");
         database.execute("TRUNCATE slicerelay.office_table, slicerelay.office_row, slicerelay.office_layout;"
-                + " UPDATE slicerelay.installation SET format_version = 4, rules_revision = rules_revision + 1");
+                + " UPDATE slicerelay.installation SET format_version = " + version
+                + ", rules_revision = rules_revision + 1");
 
         runInit();
         commitAndTrack(INSERT_LYON.replace("Lyon", "Oslo"));
@@ -182,24 +185,36 @@ class CredentialSynchronizerTest {
 
     @Test
     void restoreOfUserTablesSuspendsTokenWhoseIdReturnsToEarlierBranch() throws Exception {
-        database.execute(
-                "CREATE TABLE region (id int PRIMARY KEY); ALTER TABLE branch ADD city text, ADD region_id int REFERENCES region");
-        runInit();
-        commitAndTrack(INSERT_LYON);
+        backUpUserTables();
         createToken("1");
         createToken("3");
-        database.execute("CREATE TABLE backup AS TABLE branch");
         commitAndTrack("DELETE FROM branch WHERE id = 3; UPDATE branch SET city = 'Renamed' WHERE id = 1");
         commitAndTrack(INSERT_LYON.replace("Lyon", "Oslo"));
         createToken("3");
 
-        database.execute("""
-                DROP TABLE branch, region; CREATE TABLE region (id int PRIMARY KEY);
-                CREATE TABLE branch (id int PRIMARY KEY, city text, region_id int REFERENCES region); INSERT INTO branch TABLE backup""");
-        new Installer(source).acceptHistory();
-        Horizons.appendHorizon(source);
+        restoreUserTables();
 
         assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::suspended).containsExactly(false, true, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreOfUserTablesKeepsOnlyTokenOfId(boolean isReused) throws Exception {
+        backUpUserTables();
+        commitAndTrack(isReused ? "DELETE FROM branch WHERE id = 3" : "UPDATE branch SET city = 'Oslo' WHERE id = 3");
+        commitAndTrack(INSERT_LYON.replace("Lyon", "Oslo") + " ON CONFLICT DO NOTHING");
+        createToken("3");
+
+        restoreUserTables();
+
+        boolean isSuspended = tokens.listTokens().getFirst().suspended();
+        if (isReused) {
+            KnownIssue.expectFailure(
+                    "An office id that is reused unseen",
+                    () -> assertThat(isSuspended).isTrue());
+        } else {
+            assertThat(isSuspended).isFalse();
+        }
     }
 
     @Test
@@ -378,6 +393,22 @@ class CredentialSynchronizerTest {
     private String createToken(String officeId) throws SQLException {
         Token token = tokens.createToken(Installation.readDefinition(source).getOfficesTable(), officeId);
         return Token.computeDigest(token.getSecretBytes());
+    }
+
+    private void backUpUserTables() throws SQLException {
+        database.execute(
+                "CREATE TABLE region (id int PRIMARY KEY); ALTER TABLE branch ADD city text, ADD region_id int REFERENCES region");
+        runInit();
+        commitAndTrack("UPDATE branch SET city = 'City ' || id;" + INSERT_LYON);
+        database.execute("CREATE TABLE backup AS TABLE branch");
+    }
+
+    private void restoreUserTables() throws SQLException {
+        database.execute("""
+                DROP TABLE branch, region; CREATE TABLE region (id int PRIMARY KEY);
+                CREATE TABLE branch (id int PRIMARY KEY, city text, region_id int REFERENCES region); INSERT INTO branch TABLE backup""");
+        new Installer(source).acceptHistory();
+        Horizons.appendHorizon(source);
     }
 
     private void createBackup() {

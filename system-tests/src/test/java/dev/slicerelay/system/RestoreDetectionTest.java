@@ -155,8 +155,46 @@ class RestoreDetectionTest {
                 () -> assertThat(refusal).contains(REFUSAL));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"--exit-on-error", "--single-transaction"})
+    void completedRestoreThatLeavesNewerTableNeedsAcceptance(String option) throws SQLException, IOException {
+        captureTableAfterDump();
+
+        runClientProgram(owner, "pg_restore", "--clean", option, dumpFile.toString())
+                .requireSuccess();
+
+        assertThat(tryAppendHorizon()).contains("accept-history");
+        OwnedSource.runCommand(owner, "accept-history").requireSuccess();
+        assertThat(tryAppendHorizon()).isEmpty();
+    }
+
     @Test
-    void completedRestoreThatLeavesNewerTableNeedsAcceptance() throws SQLException, IOException {
+    void singleTransactionRestoreThatChangesOwnersIsTakenForSwap() throws SQLException, IOException {
+        captureTableAfterDump();
+        runClientProgram(superuser, "pg_restore", "--clean", "--single-transaction", dumpFile.toString())
+                .requireSuccess();
+
+        String refusal = tryAppendHorizon();
+
+        KnownIssue.expectFailure(
+                "A restore in one transaction can be taken for a swap",
+                () -> assertThat(refusal).contains("accept-history"));
+    }
+
+    @Test
+    void swapOfMostTablesNeedsNoAcceptance() throws SQLException, IOException {
+        captureTableAfterDump();
+
+        owner.execute("""
+                BEGIN; CREATE TABLE branch_new (LIKE branch INCLUDING ALL); INSERT INTO branch_new TABLE branch;
+                CREATE TABLE customer_new (LIKE customer INCLUDING ALL); DROP TABLE customer, branch;
+                ALTER TABLE branch_new RENAME TO branch; ALTER TABLE customer_new RENAME TO customer;
+                ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch; COMMIT""");
+
+        assertThat(tryAppendHorizon()).isEmpty();
+    }
+
+    private void captureTableAfterDump() throws IOException {
         createDump("--format=custom", "--table=branch", "--table=customer");
         owner.execute("CREATE TABLE notice (id int PRIMARY KEY)");
         Path rules = Files.writeString(
@@ -164,12 +202,6 @@ class RestoreDetectionTest {
                 "{offices: branch, rules: [{table: customer, office_column: branch_id}, {table: notice, all_offices: true}]}");
         OwnedSource.runCommand(owner, "init", "--allow-removal", "--rules", rules.toString())
                 .requireSuccess();
-
-        runClientProgram(owner, "pg_restore", "--clean", dumpFile.toString()).requireSuccess();
-
-        assertThat(tryAppendHorizon()).contains("accept-history");
-        OwnedSource.runCommand(owner, "accept-history").requireSuccess();
-        assertThat(tryAppendHorizon()).isEmpty();
     }
 
     private void assertInterruptionNeedsInit(Database access, String program, String... arguments) throws SQLException {

@@ -1,10 +1,12 @@
 package dev.slicerelay.capture.feed;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.slicerelay.capture.Activation;
 import dev.slicerelay.model.ChecksummedFiles;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -24,6 +26,7 @@ final class LostRulesGuard {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final int FORMAT_VERSION = 1;
 
+    private final Source source;
     private final @Nullable Path file;
     private SavedRules saved = new SavedRules(new Observation("", "", 0, 0, 0), Set.of());
 
@@ -33,10 +36,11 @@ final class LostRulesGuard {
     /** {@code replacedHashes} are those of the texts that preceded {@code latest}. */
     private record SavedRules(Observation latest, Set<Integer> replacedHashes) {}
 
-    private record StoredRules(Observation current, String previousText, boolean followsSaved) {}
+    private record StoredRules(Observation current, String previousText, String activeText, boolean followsSaved) {}
 
     /** Without {@code file}, the rules are kept only in memory. */
-    LostRulesGuard(@Nullable Path file) {
+    LostRulesGuard(Source source, @Nullable Path file) {
+        this.source = source;
         this.file = file;
         try {
             if (file != null) {
@@ -63,13 +67,8 @@ final class LostRulesGuard {
             if (isUnchanged && stored.followsSaved) {
                 return;
             }
-            if (!isUnchanged
-                    && (!stored.followsSaved || current.revision == latest.revision)
-                    && saved.replacedHashes.contains(current.text.hashCode())
-                    && RulesFile.parse(current.text).maySendMoreThan(RulesFile.parse(latest.text))) {
-                throw new ConfigurationException(
-                        "the source has lost the rules of the latest init, and the earlier ones may send data that those withheld;"
-                                + " run \"slicerelay init\" with the current rules file, or keep the earlier rules by adding a comment to them");
+            if (!stored.followsSaved || current.revision == latest.revision) {
+                requireNoRestoredRules(connection, stored);
             }
             replacedHashes.addAll(saved.replacedHashes);
             replacedHashes.add(latest.text.hashCode());
@@ -77,6 +76,29 @@ final class LostRulesGuard {
         replacedHashes.add(stored.previousText.hashCode());
         saved = new SavedRules(current, replacedHashes);
         writeFile();
+    }
+
+    private void requireNoRestoredRules(Connection connection, StoredRules stored) throws SQLException {
+        if (isReplacedAndWider(stored.current.text)) {
+            throw new ConfigurationException(
+                    "the source has lost the rules of the latest init, and the earlier ones may send data that those withheld;"
+                            + " run \"slicerelay init\" with the current rules file, or keep the earlier rules by adding a comment to them");
+        }
+        // The restored rules would stay active while those of the next init are pending.
+        if (isReplacedAndWider(stored.activeText)) {
+            Activation.activateInstalledRules(source, connection);
+            if (readRules(connection)
+                    .filter(next -> isReplacedAndWider(next.activeText))
+                    .isPresent()) {
+                throw new ConfigurationException(
+                        "the restored rules are still active, and may send data that the latest init withheld");
+            }
+        }
+    }
+
+    private boolean isReplacedAndWider(String text) {
+        return saved.replacedHashes.contains(text.hashCode())
+                && RulesFile.parse(text).maySendMoreThan(RulesFile.parse(saved.latest.text));
     }
 
     private Optional<StoredRules> readRules(Connection connection) throws SQLException {
@@ -87,7 +109,8 @@ final class LostRulesGuard {
                         new Observation(
                                 row.getString(1), row.getString(2), row.getLong(3), row.getLong(4), row.getLong(5)),
                         row.getString(6),
-                        row.getBoolean(7)),
+                        row.getString(7),
+                        row.getBoolean(8)),
                 saved.latest.revision,
                 saved.latest.epoch,
                 saved.latest.horizon);

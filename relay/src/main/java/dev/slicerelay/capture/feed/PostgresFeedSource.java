@@ -105,7 +105,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         this.source = source;
         this.options = options;
         this.officeRowTracker = officeRowTracker;
-        lostRulesGuard = new LostRulesGuard(options.rulesFile());
+        lostRulesGuard = new LostRulesGuard(source, options.rulesFile());
         lease = new JournalLease(options.readerName(), options.journalRetention());
         maintainer = new JournalMaintainer(source, lease, options.journalRetention());
         triggerUpgrader = new TriggerUpgrader(source);
