@@ -17,3 +17,6 @@ Another independent tester (a model) showed that the restored rules were then de
 **Cost.** Such a restore needs `init`. Entries are compared as text, so a rewritten predicate counts as narrower. A relay without its old directory cannot know.
 
 **Test.** `CredentialRestoreTest.lostExclusionStopsDeliveriesUntilInit`.
+
+**Still open.** A relay that is down while the lost `init` is repeated and then rolled back takes the rollback for the restore, until the rules get another text. The source's previous
+rules cannot decide that: a restore that loses the rollback of a mistaken `init` leaves the same two texts, and delivering them would leak. `LostRulesGuardTest` is expected to fail.
