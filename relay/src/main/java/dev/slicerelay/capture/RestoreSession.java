@@ -79,7 +79,7 @@ final class RestoreSession {
         if (hasRestoredTables(snapshot, target, bindings)) {
             requireAccepted(snapshot);
         }
-        if (target.replacesMostTablesOf(activeBindings)
+        if (hasRestoredTables(snapshot, target, activeBindings)
                 && Sql.queryLong(snapshot, "SELECT count(to_regclass('slicerelay.credential'))") > 0) {
             Sql.executeUpdate(snapshot, getStatement("suspend-restored-offices.sql"), target.bindings());
         }
