@@ -13,14 +13,8 @@ That error now parks the row. An index without external content, or with the app
 **Test.** In `ColumnDependentsTest`: `fullTextIndexLosesTheWordsOfADroppedColumn`, `fullTextIndexFindsConvertedValues`,
 `inconsistentFullTextIndexParksOnlyItsRows`.
 
-**Without external content.** Only the table's update triggers tell what such an index contains. `FullTextTriggers` keeps those of their
-statements that write the index, and the migration changes the values by an `UPDATE`. A change of type then writes the table three times.
-Running the delete and insert triggers instead was rejected, because it would lose the index's other columns.
-`updateTriggerMaintainsOnlyItsFullTextIndexDuringAMigration` and `fullTextTriggerCannotPreventAConversion` cover it.
+`fullTextIndexWithoutAContentTableLosesTheWordsOfADroppedColumn` is expected to fail: nothing tells which column such an index has.
 
-The first version also cleared a dropped key in the index, which renumbered its entries, and left a replaced reference NULL there. Its author
-found both by reading. An integer, or a column in a `WHERE` of those statements, now stays in the index, and any other replacement is indexed.
-`fullTextIndexKeepsAKeyAndAReferenceThatCopiesReplace` covers both.
-
-**Open.** `fullTextIndexWithoutAContentTableLosesTheWordsOfADroppedColumn` is expected to fail. Its table has no update trigger, so nothing
-tells how to remove an entry, and each ordinary update leaves that index stale too. The office cannot run an application's tokenizer at all.
+**Tried and undone.** A migration ran those statements of the table's update triggers that write such an index. An independent reviewer (a model) showed two worse results.
+A trigger that finds its entry by an unindexed column made a change of type quadratic: 40,000 rows took over 65 s instead of 2.4 s, and blocked local writers.
+A trigger that indexes `name || description` emptied every entry when `description` was dropped.

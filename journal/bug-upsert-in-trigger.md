@@ -17,3 +17,6 @@ function, and its guard uses no partial or expression index. In SQLite, a plain 
 
 **Test.** `LocalTriggerTest.keepsTheUpsertOfALocalColumn` and the tests after it. `keepsTheUpsertOfAnSqlFunction`, and `keepsAnUpsertBesideAPlainInsert`
 in SQLite, are expected to fail.
+
+**Undone in PostgreSQL.** The guard had to fire after local `BEFORE INSERT` triggers, which may change the key. Those then also ran for each insert that it discards.
+An independent reviewer (a model) showed a local stock figure that was booked twice. The fix remains in SQLite, and its tests are expected failures in PostgreSQL.

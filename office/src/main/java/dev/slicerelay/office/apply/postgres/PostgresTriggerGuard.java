@@ -9,7 +9,6 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * Triggers that discard what the statements of local triggers and rules write to replicated columns in the office's session. A guard
@@ -67,20 +66,9 @@ final class PostgresTriggerGuard {
                 + Long.toHexString(Hashing.hashBytes(formatBody(table).getBytes(UTF_8)));
     }
 
-    /** Returns the literal of a regular expression that finds {@code column} in the text of a statement. */
-    private static String formatColumnPattern(String column) {
-        String escaped = column.replace("\"", "\"\"").replaceAll("\\p{Punct}", "\\\\$0");
-        return new PostgresLocalValueSyntax().quoteLiteral("(?<![[:alnum:]_])" + escaped + "(?![[:alnum:]_])");
-    }
-
     private static String formatBody(BoundTable table) {
-        return String.format(
-                Locale.ROOT,
-                FUNCTION_BODY,
-                SqlText.joinEach(
-                        table.getLocal().listLocalColumns(table.getTable()),
-                        ", ",
-                        PostgresTriggerGuard::formatColumnPattern),
+        return FUNCTION_BODY.replace(
+                "%s",
                 SqlText.joinEach(
                         table.getWritableColumns(),
                         " ",

@@ -59,17 +59,6 @@ final class FullTextContent {
         }
     }
 
-    List<String> listIndexesWithoutExternalContent() throws SQLException {
-        return readIndexes().stream()
-                .filter(index -> CONTENT_OPTION
-                        .matcher(index.getValue())
-                        .results()
-                        .allMatch(content -> SqliteTableDefinition.unquoteName(content.group(1))
-                                .isEmpty()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
     private void rebuildIndex(String index) throws SQLException {
         String name = SqlText.quoteName(index);
         SQLException error = dialect.getTransactions()

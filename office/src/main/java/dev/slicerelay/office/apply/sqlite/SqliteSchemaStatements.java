@@ -197,11 +197,10 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 && SqliteDialect.NAME_ORDER.compare(key.getFirst(), column.name()) == 0) {
             preventRowidChange(table, definition, column.name(), expression);
         }
-        boolean isUpdated = new FullTextTriggers(dialect, table).tryConversion(column, expression);
         rebuildTable(
                 table,
                 definition,
-                name -> !isUpdated && SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
+                name -> SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
                         ? expression
                         : SqlText.quoteName(name));
         new FullTextContent(dialect).rebuildIndexes(table, column.name());
@@ -235,8 +234,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     /** Gives a column of a STRICT table the type ANY if it refuses a value. Its stored records stay valid. */
     @Override
     public void runRestoringUpdate(TableName table, String columnName, SqlAction update) throws SQLException {
-        SqlAction restore = () ->
-                new FullTextTriggers(dialect, table).runUpdate(() -> runWithPragma("ignore_check_constraints", update));
+        SqlAction restore = () -> runWithoutTriggers(table, () -> runWithPragma("ignore_check_constraints", update));
         SqliteTableDefinition definition = readDefinition(table);
         if (!definition.isStrict()) {
             restore.run();
@@ -250,15 +248,18 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     @Override
     public boolean hasDeleteTrigger(TableName table) throws SQLException {
-        List<String> events = List.of("DELETE", "INSERT", "UPDATE");
-        return readTriggers(table).stream()
-                .anyMatch(entry -> "DELETE".equals(SqliteTableDefinition.findFirstKeyword(entry.getValue(), events)));
+        return session.queryList(
+                        "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
+                        result -> "DELETE"
+                                .equals(SqliteTableDefinition.findFirstKeyword(
+                                        result.getString(1), List.of("DELETE", "INSERT", "UPDATE"))),
+                        table.name())
+                .contains(true);
     }
 
     @Override
     public List<SqlAction> listRedirections(TableName table, String temporaryName, String targetName) {
         SqlAction redirectObjects = () -> {
-            new FullTextTriggers(dialect, table).indexReplacement(temporaryName, targetName);
             editSchema(() -> session.executeUpdate(
                     "UPDATE sqlite_schema SET sql = replace(sql, ?, ?) WHERE type IN ('view', 'trigger')",
                     SqlText.quoteName(temporaryName),
@@ -395,14 +396,15 @@ final class SqliteSchemaStatements extends SchemaStatements {
     /** Later inserts omit the column, and would store its initial value. */
     @Override
     public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
-        String column = SqlText.quoteName(columnName);
-        SqlAction clear = () -> runWithPragma("ignore_check_constraints", () -> {
-            updateToNull(table, columnName, condition);
-            // A record that predates the column has its value only from the default.
-            session.executeSql(
-                    "UPDATE " + table.toSql() + " SET " + column + " = " + column + " WHERE " + column + " NOTNULL");
-        });
-        new FullTextTriggers(dialect, table).runClearingUpdate(columnName, clear);
+        runWithoutTriggers(
+                table,
+                () -> runWithPragma("ignore_check_constraints", () -> {
+                    updateToNull(table, columnName, condition);
+                    // A record that predates the column has its value only from the default.
+                    String column = SqlText.quoteName(columnName);
+                    session.executeSql("UPDATE " + table.toSql() + " SET " + column + " = " + column + " WHERE "
+                            + column + " NOTNULL");
+                }));
         SqliteTableDefinition definition = readDefinition(table);
         definition.removeDefault(columnName);
         writeDefinitions(Map.of(table, definition));
@@ -445,17 +447,12 @@ final class SqliteSchemaStatements extends SchemaStatements {
         triggers.restoreTriggers();
     }
 
-    /** Returns the name and definition of each trigger of {@code table}. */
-    List<Map.Entry<String, String>> readTriggers(TableName table) throws SQLException {
-        return session.queryList(
+    @Override
+    public void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
+        List<Map.Entry<String, String>> triggers = session.queryList(
                 "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE ORDER BY rowid",
                 result -> Map.entry(result.getString(1), result.getString(2)),
                 table.name());
-    }
-
-    @Override
-    public void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
-        List<Map.Entry<String, String>> triggers = readTriggers(table);
         for (Map.Entry<String, String> trigger : triggers) {
             session.executeSql("DROP TRIGGER " + SqlText.quoteName(trigger.getKey()));
         }
@@ -556,7 +553,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         }
     }
 
-    void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
+    private void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
             throws SQLException {
         PlaceholderCollations.runWithCollations(session, () -> replaceTable(table, definition, expressionOf));
     }

@@ -131,40 +131,6 @@ class ColumnDependentsTest extends OfficeTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            fts5(body)             | UPDATE search SET body = new.body WHERE rowid = old.id
-            fts5(body)             | INSERT OR REPLACE INTO [Search] (rowid, body) SELECT id, body FROM item WHERE id = new.id
-            fts4(body)             | DELETE FROM search WHERE rowid = old.id; INSERT INTO search (rowid, body) VALUES (new.id, new.body)
-            fts5(body, content='') | INSERT INTO search (search, rowid, body) VALUES ('delete', old.id, old.body), (NULL, new.id, new.body)
-            """)
-    void updateTriggerMaintainsOnlyItsFullTextIndexDuringAMigration(String module, String statements)
-            throws SQLException {
-        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
-        migrateTable("item: id integer; body text", "item|1|001", "item|2|002", "item|3|7.5");
-        office.executeSql(
-                "CREATE VIRTUAL TABLE search USING " + module,
-                "INSERT INTO search (rowid, body) SELECT id, body FROM item",
-                "CREATE TABLE note (id integer REFERENCES item)",
-                "INSERT INTO note VALUES (3)",
-                "CREATE TRIGGER index_update AFTER UPDATE OF body ON item WHEN old.body IS NOT new.body BEGIN "
-                        + statements + "; INSERT INTO note VALUES (new.id); END");
-        String query = "SELECT rowid FROM search WHERE search MATCH ";
-
-        migrateTable("item: id integer; code integer", "item|1|1", "item|2|2");
-
-        assertThat(office.queryRows(query + "'2 OR 7'")).containsExactly("2", "3");
-        assertThat(office.queryRows(query + "'002 OR 8'")).isEmpty();
-
-        migrateTable("item: id integer; code numeric(10,2)", "item|1|1.00", "item|2|2.00");
-        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|1", "2|2", "3|7.5");
-        migrateTable("item: id integer", "item|1", "item|2");
-
-        assertThat(office.queryRows(query + "'0 OR 1 OR 2 OR 5 OR 7'")).isEmpty();
-        assertThat(office.queryRows("SELECT id FROM note")).containsExactly("3");
-        office.executeSql("INSERT INTO search (search) VALUES ('integrity-check')");
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {"new.body", "application_function(new.body)", "RAISE(ROLLBACK, 'refused')", "RAISE(IGNORE)"})
     void fullTextTriggerCannotPreventAConversion(String value) throws SQLException {
