@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.slicerelay</groupId>
     <artifactId>slicerelay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>slicerelay-cli</artifactId>
   <description>The slicerelay command and the release archive</description>

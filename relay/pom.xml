@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.slicerelay</groupId>
     <artifactId>slicerelay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>slicerelay-relay</artifactId>
   <description>The relay node and everything that connects to the source</description>
