@@ -43,6 +43,16 @@ final class ChildIndexes {
         diff = SchemaDiff.between(work.previous().schema(), work.schema());
     }
 
+    /** Returns whether each foreign key to a table of {@code schema} has an index in {@code catalog}. */
+    static boolean hasOnlyIndexedKeys(Dialect dialect, Schema schema, LocalCatalog catalog) {
+        return schema.tables().stream()
+                .flatMap(table -> catalog.getForeignKeysTo(dialect.getTableName(table)).stream())
+                .allMatch(key -> {
+                    LocalTable child = catalog.findTable(key.child());
+                    return child == null || child.hasIndexPrefix(key.childColumns());
+                });
+    }
+
     /** Returns the CREATE INDEX statements that the work needs. It may wait for the last chunk. */
     List<String> listStatements(LocalCatalog catalog) throws SQLException {
         Schema schema = work.previous().schema();

@@ -287,7 +287,8 @@ final class DatabaseWriter implements AutoCloseable {
     /** Commits each of the {@link ChildIndexes} by itself, so that its table lock ends before {@code work} of {@code rowCount} rows. */
     private void indexChildren(TransactionWork work, long rowCount) throws SQLException {
         if (storedSchema == null
-                || (rowCount < ChildIndexes.MIN_SCAN_COUNT && work.schema().equals(storedSchema))) {
+                || (work.schema().equals(storedSchema)
+                        && (rowCount < ChildIndexes.MIN_SCAN_COUNT || executor.hasOnlyIndexedForeignKeys(rowCount)))) {
             return;
         }
         List<String> statements = List.of();

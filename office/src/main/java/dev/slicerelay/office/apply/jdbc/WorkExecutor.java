@@ -44,12 +44,18 @@ import org.slf4j.LoggerFactory;
 final class WorkExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(WorkExecutor.class);
 
+    /** Up to this size, a delivery does not ask a database server whether a local foreign key has just been added. */
+    private static final int MAX_LIVE_ROW_COUNT = 1000;
+
     private final Dialect dialect;
     private final StateTables stateTables;
     private final DriftMonitor drift;
 
     /** The stored schema bound to the catalog at {@link #catalogVersion}, or null. */
     private @Nullable BoundSchema boundSchema;
+
+    /** The last binding in which every foreign key was found to have an index. */
+    private @Nullable BoundSchema indexedSchema;
 
     /** Valid as long as {@link #boundSchema}. */
     private PlaceholderRows placeholders = PlaceholderRows.NONE;
@@ -80,6 +86,21 @@ final class WorkExecutor {
     @Nullable
     LocalCatalog findCatalog(long version) {
         return boundSchema != null && version == catalogVersion ? boundSchema.getCatalog() : null;
+    }
+
+    /** Returns whether the cached catalog shows that {@code rowCount} changes need no {@link ChildIndexes}. It begins no transaction. */
+    boolean hasOnlyIndexedForeignKeys(long rowCount) throws SQLException {
+        BoundSchema bound = boundSchema;
+        if (bound == null
+                || (dialect.getTransactions().hasConcurrentWriters()
+                        ? rowCount > MAX_LIVE_ROW_COUNT
+                        : dialect.readCatalogVersion() != catalogVersion)) {
+            return false;
+        }
+        if (bound != indexedSchema && ChildIndexes.hasOnlyIndexedKeys(dialect, bound.getSchema(), bound.getCatalog())) {
+            indexedSchema = bound;
+        }
+        return bound == indexedSchema;
     }
 
     void setKeyComparisons(KeyComparisons comparisons) {

@@ -38,6 +38,7 @@ final class SqliteTransactions extends Transactions {
 
     private OptionalLong maxOrphanCount = OptionalLong.empty();
     private boolean enforcingForeignKeys = true;
+    private boolean isWriting;
     private Runnable lockWaitListener = () -> {};
 
     SqliteTransactions(
@@ -70,6 +71,7 @@ final class SqliteTransactions extends Transactions {
             session.executeSql("PRAGMA foreign_keys = " + enforcesForeignKeys);
             enforcingForeignKeys = enforcesForeignKeys;
         }
+        isWriting = true;
         rollbackTriggers.beginTransaction();
         rollbackClauses.beginTransaction();
         if (isLoad
@@ -149,6 +151,7 @@ final class SqliteTransactions extends Transactions {
         rollbackTriggers.restoreTriggers();
         rollbackClauses.restoreClauses();
         getLog().commitTransaction();
+        isWriting = false;
     }
 
     @Override
@@ -158,9 +161,13 @@ final class SqliteTransactions extends Transactions {
             SqliteSessions.rollbackSession(session);
         } else {
             log.rollbackTransaction();
-            // SQLite keeps the parsed schema of an edit of sqlite_schema, and would trust it if local DDL reached its
-            // version.
+        }
+        // SQLite keeps the parsed schema of an edit of sqlite_schema, and would trust it if local DDL reached its
+        // version.
+        // After a reset it prepares every statement again, so the end of a read must not cause one.
+        if (isWriting) {
             session.executeSql("PRAGMA writable_schema = RESET");
+            isWriting = false;
         }
     }
 

@@ -7,11 +7,14 @@ import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delivery does not scan a large local table once for each row that it removes. */
 class UnindexedChildTest extends OfficeTestBase {
@@ -70,6 +73,39 @@ class UnindexedChildTest extends OfficeTestBase {
         deliverRange("-item|", 101, 130);
 
         assertThat(listIndexes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liveDeliveryKeepsTheParsedSchema(boolean isChildIndexed) throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "only SQLite parses the schema in the client");
+        if (isChildIndexed) {
+            office.executeSql("CREATE INDEX note_item ON note (item_id)");
+        }
+        office.executeSql("CREATE VIEW probe AS SELECT 1");
+        deliverRange("+item|", 601, 640);
+        // The schema version stays the same, so only a connection that discards its parsed schema fails on this text.
+        office.executeSql(
+                "PRAGMA writable_schema = ON", "UPDATE sqlite_schema SET sql = 'CREATE x' WHERE name = 'probe'");
+
+        deliverRange("+item|", 641, 680);
+        office.getDatabase().storeFreshness(Instant.now());
+        deliverRange("+item|", 681, 720);
+
+        assertThat(office.queryRows("SELECT count(*) FROM item")).containsExactly("720");
+    }
+
+    @Test
+    void indexesAForeignKeyThatHasLostItsIndexSinceTheLastDelivery() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "a PostgreSQL office reads its catalog only for larger deliveries");
+        office.executeSql("CREATE INDEX note_item ON note (item_id)");
+        deliverRange("+item|", 601, 640);
+        deliverRange("+item|", 641, 680);
+        office.executeSql("DROP INDEX note_item");
+
+        deliverRange("-item|", 101, 600);
+
+        assertThat(listIndexes()).hasSize(1);
     }
 
     @Test
