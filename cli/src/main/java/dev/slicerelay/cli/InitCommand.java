@@ -2,7 +2,6 @@ package dev.slicerelay.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.capture.RulesImpact;
@@ -51,14 +50,10 @@ final class InitCommand extends SourceCommand {
         Definition definition;
         AtomicReference<RulesImpact> acceptedImpact = new AtomicReference<>();
         try (Progress _ = startProgress("Installing capture; each table waits for its open writing transactions")) {
-            definition = new Installer(source)
-                    .install(
-                            rules,
-                            List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()),
-                            impact -> {
-                                requireAllowed(impact);
-                                acceptedImpact.set(impact);
-                            });
+            definition = new Installer(source).install(rules, impact -> {
+                requireAllowed(impact);
+                acceptedImpact.set(impact);
+            });
             new SecurityStore(source).initialize();
         }
         new Installer(source)

@@ -1,8 +1,10 @@
 package dev.slicerelay.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.source.SourceFormat;
 import java.util.List;
 
 /**
@@ -17,4 +19,10 @@ record RelayReport(
         long changesPerSecond,
         long deliveredRowsPerSecond,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings,
-        boolean recentlyReady) {}
+        boolean recentlyReady) {
+    /** The highest format of the source that this relay can use. {@code init} reads it from the stored report. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    int getMaxSourceFormat() {
+        return SourceFormat.CURRENT.getVersion();
+    }
+}

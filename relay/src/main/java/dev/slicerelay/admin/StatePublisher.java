@@ -79,11 +79,6 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         relayTable = new RelayTable(relay, statistics);
     }
 
-    /** Returns an idempotent script that creates this package's tables in the schema {@code slicerelay}. */
-    public static String getInstallScript() {
-        return Sql.getResource(StatePublisher.class, "install.sql");
-    }
-
     /** Deletes the published state that a copy of the source has of the original's relays and offices. */
     public static void clearState(Source source) throws SQLException {
         try (Connection connection = source.getConnection()) {

@@ -8,6 +8,7 @@ import dev.slicerelay.rules.RulesCompiler;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.rules.RulesRewriter;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -34,6 +35,7 @@ public final class Installation {
     public static void requireInstalled(Source source) throws SQLException {
         try (Connection connection = source.getConnection()) {
             readRules(connection);
+            source.refreshFormat(connection);
         }
     }
 
@@ -155,7 +157,7 @@ public final class Installation {
         if (version == SourceSchema.NOT_INSTALLED) {
             return Optional.empty();
         }
-        if (version != SourceSchema.VERSION) {
+        if (version < SourceFormat.V6.getVersion()) {
             throw new ConfigurationException(
                     "the source's slicerelay schema has format version " + version + "; to migrate it to version "
                             + SourceSchema.VERSION + ", run: slicerelay init --source URL --rules FILE");

@@ -12,7 +12,6 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,27 +29,20 @@ public final class Installer {
         this.source = source;
     }
 
-    /**
-     * Installs or replaces the rules, which take effect at one horizon, once relays have prepared them. Invalid rules change nothing.
-     *
-     * @param extraScripts the scripts of other packages, as {@link SourceSchema} describes them
-     */
-    public Definition install(RulesFile rules, List<String> extraScripts) throws SQLException {
-        return install(rules, extraScripts, _ -> {});
+    /** Installs or replaces the rules, which take effect at one horizon, once relays have prepared them. Invalid rules change nothing. */
+    public Definition install(RulesFile rules) throws SQLException {
+        return install(rules, _ -> {});
     }
 
-    /** As {@link #install(RulesFile, List)}. {@code impactCheck} runs before any change, and throws to prevent it. */
-    public Definition install(RulesFile rules, List<String> extraScripts, Consumer<RulesImpact> impactCheck)
-            throws SQLException {
+    /** As {@link #install(RulesFile)}. {@code impactCheck} runs before any change, and throws to prevent it. */
+    public Definition install(RulesFile rules, Consumer<RulesImpact> impactCheck) throws SQLException {
         try (Connection connection = openExclusiveConnection()) {
             CompiledRules compiled = selectRules(rules);
             Compilation compilation = compiled.compilation();
             Publications.requireUnpublished(connection);
             impactCheck.accept(RulesImpact.readImpact(connection, compilation));
             // A restored dump of an older schema is migrated too, because accept-history needs the current one.
-            List<String> scripts = new ArrayList<>(extraScripts);
-            scripts.add(RestoreMarker.CREATION_SCRIPT);
-            SourceSchema.migrateSchema(connection, scripts, LOCK_RETRY_TIMEOUT);
+            SourceSchema.migrateSchema(connection, LOCK_RETRY_TIMEOUT);
             // The dry run of accept-history cannot compile bindings of version 1.
             if (Installation.hasNewOrigin(connection)
                     && Installation.findBindings(connection)

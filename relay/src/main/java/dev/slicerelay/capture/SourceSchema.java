@@ -2,6 +2,8 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.VirtualColumns;
+import dev.slicerelay.source.Migrations;
+import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,20 +16,16 @@ import java.util.Locale;
 /**
  * Creates, migrates and drops the schema {@code slicerelay}.
  *
- * <p>The same scripts, in one transaction, reach the current version from no schema, from an older version, and from the
- * empty tables of a schema-only dump. So each script is idempotent and keeps existing rows. None locks a user's table or
- * waits for a writer.
+ * <p>One transaction reaches the current format from no schema, from an older format, and from the empty tables of a schema-only
+ * dump. It runs the missing {@link Migrations}, and then replaces all functions. No script locks a user's table or waits for a writer.
  */
 final class SourceSchema {
-    static final int VERSION = 6;
+    static final int VERSION = SourceFormat.CURRENT.getVersion();
     static final int NOT_INSTALLED = 0;
 
-    private static final int OLDEST_MIGRATABLE_VERSION = 3;
     private static final String SEPARATOR = "\n;\n";
     private static final String DUPLICATE_SCHEMA = "42P06";
-    private static final List<String> SCRIPT_NAMES = List.of(
-            "create-tables.sql",
-            "create-activation.sql",
+    private static final List<String> FUNCTION_SCRIPTS = List.of(
             "create-segment-functions.sql",
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",
@@ -43,29 +41,32 @@ final class SourceSchema {
         if (!Installation.hasSchema(connection)) {
             return NOT_INSTALLED;
         }
-        int version = Sql.queryFirstRow(connection, getScript("read-format-version.sql"), row -> row.getInt(1))
-                .orElse(NOT_INSTALLED);
-        if (version != NOT_INSTALLED && (version < OLDEST_MIGRATABLE_VERSION || version > VERSION)) {
+        int version = SourceFormat.readStoredVersion(connection);
+        if (version != NOT_INSTALLED && (version < Migrations.OLDEST_VERSION || version > VERSION)) {
             throw new ConfigurationException("the source's slicerelay schema has format version " + version
-                    + ", but this program reads version " + VERSION + "; use the release that installed it");
+                    + ", but this program reads versions up to " + VERSION + "; use the release that installed it");
         }
         return version;
     }
 
-    /** Does nothing if the schema has the current version. {@code connection} is in autocommit mode. */
-    static void migrateSchema(Connection connection, List<String> extraScripts, Duration lockRetryTimeout)
-            throws SQLException {
-        if (readVersion(connection) == VERSION) {
+    /** Does nothing if the schema has the current format. {@code connection} is in autocommit mode. */
+    static void migrateSchema(Connection connection, Duration lockRetryTimeout) throws SQLException {
+        int version = readVersion(connection);
+        if (version == VERSION) {
             return;
+        }
+        if (version != NOT_INSTALLED) {
+            requireNoOlderRelay(connection, version);
         }
         List<String> scripts = new ArrayList<>();
         if (!Installation.hasSchema(connection)) {
             requireCreatePrivilege(connection);
             scripts.add("CREATE SCHEMA slicerelay");
         }
-        SCRIPT_NAMES.forEach(name -> scripts.add(getScript(name)));
+        scripts.addAll(Migrations.listScripts(version));
+        FUNCTION_SCRIPTS.forEach(name -> scripts.add(getScript(name)));
         scripts.add(VirtualColumns.INSTALLED.formatFunction());
-        scripts.addAll(extraScripts);
+        scripts.add(RestoreMarker.CREATION_SCRIPT);
         scripts.add(getScript("update-trigger-privileges.sql"));
         scripts.add(getScript("mark-objects.sql"));
         scripts.add(String.format(Locale.ROOT, getScript("store-format-version.sql"), VERSION));
@@ -96,6 +97,21 @@ final class SourceSchema {
 
     static void dropSchema(Connection connection, Duration lockRetryTimeout) throws SQLException {
         runTransaction(connection, List.of("DROP SCHEMA slicerelay CASCADE"), lockRetryTimeout);
+    }
+
+    /** An older relay that starts after this check stops at the next horizon, because the raise begins a new catalog state. */
+    private static void requireNoOlderRelay(Connection connection, int version) throws SQLException {
+        List<String> relays =
+                Sql.queryRows(connection, getScript("read-older-relays.sql"), row -> row.getString(1), VERSION);
+        if (!relays.isEmpty()) {
+            throw new ConfigurationException("init would raise the source's format from version " + version + " to "
+                    + VERSION + ", which these running relays cannot use: " + String.join(", ", relays)
+                    + ". Nothing was changed. "
+                    + (version < SourceFormat.V6.getVersion()
+                            ? "Stop them"
+                            : "Restart them with this release, one at a time")
+                    + ", and then run init again");
+        }
     }
 
     private static void requireCreatePrivilege(Connection connection) throws SQLException {

@@ -24,11 +24,6 @@ public final class SecurityStore {
         this.source = source;
     }
 
-    /** Returns an idempotent script that creates the security tables in the existing schema {@code slicerelay}. */
-    public static String getInstallScript() {
-        return Sql.getResource(SecurityStore.class, "install.sql");
-    }
-
     /** Generates the certificate and the shared secrets, unless they exist. Call it after the install script. */
     public void initialize() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();

@@ -32,6 +32,7 @@ public final class Source implements AutoCloseable {
     private final HikariDataSource pool = new HikariDataSource();
     private final ServerAffinity affinity = new ServerAffinity();
     private volatile boolean connectedOnce;
+    private volatile SourceFormat format = SourceFormat.V6;
 
     private Source(PostgresUrl url, boolean readOnly) {
         this.url = url;
@@ -105,6 +106,19 @@ public final class Source implements AutoCloseable {
         } catch (SQLException e) {
             throw createConnectionError(e);
         }
+    }
+
+    /**
+     * Returns the format of the last {@link #refreshFormat}, which a relay calls at its start and then twice a second. A decision that must
+     * agree with a snapshot uses {@link SourceFormat#readFormat}.
+     */
+    public SourceFormat getFormat() {
+        return format;
+    }
+
+    public void refreshFormat(Connection connection) throws SQLException {
+        int version = SourceFormat.readStoredVersion(connection);
+        format = version >= SourceFormat.CURRENT.getVersion() ? SourceFormat.CURRENT : SourceFormat.V6;
     }
 
     /** Throws {@link ConfigurationException} if the URL lists two writable servers, and nothing shows which is the source. */

@@ -29,9 +29,7 @@ public final class FakeRelay implements RelayOperations {
         database.execute("CREATE TABLE branch (id integer PRIMARY KEY); INSERT INTO branch VALUES (1)");
         Source source = Source.open(database.jdbcUrl());
         Definition definition = new Installer(source)
-                .install(
-                        RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
-                        List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()));
+                .install(RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"));
         new SecurityStore(source).initialize();
         new TokenStore(source).createAllTokens(definition.schema().getTable(0));
         return source;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
@@ -15,13 +16,14 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 class InstallerTest {
     private static final String OBJECT_COUNT = """
             SELECT (SELECT count(*) FROM pg_namespace WHERE nspname = 'slicerelay') + (SELECT count(*) FROM pg_trigger)""";
     private static final String LIST_TRIGGER_TABLES =
-            "SELECT tgrelid::regclass::text FROM pg_trigger WHERE tgname <> 'protect_records' ORDER BY 1";
+            "SELECT tgrelid::regclass::text FROM pg_trigger WHERE tgrelid::regclass::text NOT LIKE 'slicerelay.%' ORDER BY 1";
 
     private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
             CREATE TABLE unit (id integer PRIMARY KEY, secret text, name text); INSERT INTO unit VALUES (1, 's', 'a'), (2, 's', 'b');
@@ -108,7 +110,7 @@ class InstallerTest {
             database.execute("""
                     UPDATE unit SET name = 'unread' WHERE id = 1;
                     ALTER TABLE slicerelay.office_pause DROP resume_table_ids;
-                    ALTER TABLE slicerelay.office_table DROP key_version, DROP default_column_ids;
+                    ALTER TABLE slicerelay.office_table DROP default_column_ids;
                     ALTER TABLE slicerelay.office_layout DROP first_horizon, DROP end_horizon, ADD PRIMARY KEY (relation, field_count);
                     ALTER TABLE slicerelay.office_row DROP omitted_horizon, DROP required_similarity, DROP next_id;
                     DROP FUNCTION slicerelay.list_limited_tables;
@@ -143,6 +145,37 @@ class InstallerTest {
 
         assertThat(database.queryRows("SELECT bindings::jsonb #>> '{labels, 0, 0, text}' FROM slicerelay.installation"))
                 .containsExactly("restricted");
+    }
+
+    @Test
+    void raisesFormatOnlyAfterOlderRelaysHaveStopped() throws SQLException {
+        String rules = TestFeed.formatRules("unit");
+        TestFeed.installRules(database, rules);
+        database.execute("UPDATE slicerelay.installation SET format_version = 6");
+        String storeReport =
+                "INSERT INTO slicerelay.relay_state (relay, report, backend_pid, backend_start, updated_at)"
+                        + " SELECT ?, ?, pid, backend_start, now() FROM pg_stat_get_activity(pg_backend_pid())";
+        try (TestFeed feed = TestFeed.start(database);
+                Connection newRelay = database.connect()) {
+            Sql.executeUpdate(newRelay, storeReport, "new:7400", "{\"maxSourceFormat\": 7}");
+            try (Connection oldRelay = database.connect()) {
+                Sql.executeUpdate(oldRelay, storeReport, "old:7400", "{}");
+
+                assertThatThrownBy(() -> TestFeed.installRules(database, rules))
+                        .isInstanceOf(ConfigurationException.class)
+                        .hasMessageContaining("cannot use: old:7400. Nothing was changed. Restart them");
+                assertThat(SourceFormat.readFormat(newRelay)).isEqualTo(SourceFormat.V6);
+                assertThat(feed.source.getFormat()).isEqualTo(SourceFormat.V6);
+            }
+
+            Awaitility.await()
+                    .ignoreExceptionsInstanceOf(ConfigurationException.class)
+                    .untilAsserted(() -> TestFeed.installRules(database, rules));
+
+            Awaitility.await().until(() -> feed.source.getFormat() == SourceFormat.V7);
+            database.execute("UPDATE unit SET name = 'raised' WHERE id = 1");
+            feed.assertCopies();
+        }
     }
 
     @Test

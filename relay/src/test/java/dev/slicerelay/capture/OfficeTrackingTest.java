@@ -14,7 +14,6 @@ import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -61,8 +60,7 @@ class OfficeTrackingTest {
         database.execute("CREATE TABLE branch (note text, name text, id int PRIMARY KEY, rank int,"
                 + " load_id bigint DEFAULT txid_current(), loaded_at timestamptz DEFAULT clock_timestamp());"
                 + INSERT_YORK + INSERT_OTHERS);
-        new Installer(source)
-                .install(RulesFile.parse(TestFeed.formatRules("branch")), List.of(SecurityStore.getInstallScript()));
+        new Installer(source).install(RulesFile.parse(TestFeed.formatRules("branch")));
         new SecurityStore(source).initialize();
         tokens.createAllTokens(Installation.readDefinition(source).getOfficesTable());
     }

@@ -65,7 +65,7 @@ public final class TestFeed implements AutoCloseable {
 
     public static void installRules(Database database, String rules) throws SQLException {
         try (Source source = Source.open(database.jdbcUrl())) {
-            new Installer(source).install(RulesFile.parse(rules), List.of());
+            new Installer(source).install(RulesFile.parse(rules));
         }
     }
 

@@ -140,7 +140,8 @@ final class ConsoleServerTest {
                         .orElseThrow())
                 .contains("default-src 'self'");
         assertThat(sendRequest("/Routes.class", "").statusCode()).isEqualTo(404);
-        assertThat(sendRequest("/..%2Fadmin%2Finstall.sql", "").statusCode()).isEqualTo(404);
+        assertThat(sendRequest("/..%2Fadmin%2Fread-relays.sql", "").statusCode())
+                .isEqualTo(404);
     }
 
     private HttpResponse<String> sendRequest(String target, String authorizationHeader)

@@ -10,7 +10,6 @@ import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -182,7 +181,7 @@ final class OfficeIdGuardTest {
     }
 
     private void runInit() throws SQLException {
-        new Installer(fixture.getSource()).install(RULES, List.of(SecurityStore.getInstallScript()));
+        new Installer(fixture.getSource()).install(RULES);
         new SecurityStore(fixture.getSource()).initialize();
     }
 

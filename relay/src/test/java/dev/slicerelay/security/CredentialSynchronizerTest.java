@@ -57,9 +57,7 @@ class CredentialSynchronizerTest {
 
     private void runInit() throws SQLException {
         new Installer(source)
-                .install(
-                        RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
-                        List.of(SecurityStore.getInstallScript()));
+                .install(RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"));
         security.initialize();
     }
 

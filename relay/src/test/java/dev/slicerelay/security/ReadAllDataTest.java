@@ -2,7 +2,6 @@ package dev.slicerelay.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.DumpRole;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
@@ -32,9 +31,7 @@ class ReadAllDataTest {
         owner.execute("CREATE TABLE branch (id integer PRIMARY KEY); ALTER TABLE branch ENABLE ROW LEVEL SECURITY");
         try (Source source = Source.open(owner.jdbcUrl())) {
             new Installer(source)
-                    .install(
-                            RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
-                            List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()));
+                    .install(RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"));
             SecurityStore store = new SecurityStore(source);
             store.initialize();
             store.rotateCertificate();

@@ -10,7 +10,6 @@ import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,7 @@ class HostRankingTest {
     void installSource() throws SQLException {
         former.createDatabase("source").execute("CREATE TABLE branch (id int PRIMARY KEY)");
         new Installer(source)
-                .install(RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"), List.of());
+                .install(RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"));
         standby.awaitReplay(former);
     }
 

@@ -73,9 +73,7 @@ final class ServerFixture implements AutoCloseable {
                 + " ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
         source = Source.open(database.getTarget());
         new Installer(source)
-                .install(
-                        RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
-                        List.of(SecurityStore.getInstallScript()));
+                .install(RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"));
         security = new SecurityStore(source);
         security.initialize();
         tokens = new TokenStore(source);

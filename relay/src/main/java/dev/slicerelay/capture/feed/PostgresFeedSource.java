@@ -56,6 +56,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     private static final long VACUUM_POLL_MILLIS = 2_000;
     private static final long CURRENCY_POLL_MILLIS = 1_000;
+    private static final long FORMAT_POLL_MILLIS = 500;
 
     private final Source source;
     private final Options options;
@@ -127,6 +128,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         maintainer.start();
         maintainer.scheduleTask(vacuums::observeVacuums, VACUUM_POLL_MILLIS);
         maintainer.scheduleTask(new CurrencyWatcher(source)::checkCurrency, CURRENCY_POLL_MILLIS);
+        maintainer.scheduleTask(source::refreshFormat, FORMAT_POLL_MILLIS);
         triggerUpgrader.start();
     }
 
@@ -141,6 +143,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
                 source, Sql.getResource(PostgresFeedSource.class, "feed-settings.sql"));
         requireOpen();
         Installation.readRules(getConnection());
+        source.refreshFormat(getConnection());
         Installation.requireSameOrigin(getConnection());
         lostRulesGuard.checkRules(getConnection());
         Horizons.verifyJournal(getConnection());

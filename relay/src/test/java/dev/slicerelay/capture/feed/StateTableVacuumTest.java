@@ -2,7 +2,6 @@ package dev.slicerelay.capture.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.TestFeed;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Sql;
@@ -23,7 +22,6 @@ class StateTableVacuumTest {
     @BeforeEach
     void installRules() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("branch"));
-        database.execute(StatePublisher.getInstallScript());
     }
 
     @AfterEach
