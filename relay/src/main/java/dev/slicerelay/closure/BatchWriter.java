@@ -1,8 +1,10 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -15,13 +17,17 @@ import java.util.function.ToIntFunction;
  */
 final class BatchWriter {
     private static final int MAX_QUEUED_WRITE_COUNT = 8192;
-    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    /** The limit before the batch's first write is applied. Readers are not excluded until then. */
+    private static final int MAX_FIRST_WRITE_COUNT = 1 << 16;
+
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
     private static final int LINKED_ROWS_PER_TASK = 4096;
 
     private final List<TableGraph> tables;
     private final WorkerPool workers;
     private int queuedWriteCount;
     private long queuedBytes;
+    private int maxQueuedWriteCount = MAX_FIRST_WRITE_COUNT;
 
     BatchWriter(List<TableGraph> tables, WorkerPool workers) {
         this.tables = tables;
@@ -29,13 +35,32 @@ final class BatchWriter {
     }
 
     void upsertRow(int table, int partition, byte[] image) {
-        tables.get(table).rows.queueWrite(partition, null, image);
         countWrite(image.length);
+        tables.get(table).rows.queueWrite(partition, null, image);
     }
 
     void deleteRow(int table, int partition, byte[] key) {
-        tables.get(table).rows.queueWrite(partition, key, null);
         countWrite(key.length);
+        tables.get(table).rows.queueWrite(partition, key, null);
+    }
+
+    boolean hasQueuedWrites() {
+        return queuedWriteCount > 0;
+    }
+
+    /** Returns whether the next write first applies the queued ones. */
+    boolean isQueueFull() {
+        return queuedWriteCount >= maxQueuedWriteCount || queuedBytes >= MAX_QUEUED_BYTES;
+    }
+
+    /** Reads the stored rows that the queued writes need, and changes nothing that readers see. */
+    void readQueuedRows() {
+        List<Runnable> tasks = new ArrayList<>();
+        tables.forEach(table -> table.addReadTasks(tasks));
+        ParallelTasks.runTasks(
+                tasks.size(),
+                WorkerPool.getThreadCount(queuedWriteCount),
+                (_, task) -> tasks.get(task).run());
     }
 
     void deletePartitions(int table, Set<Integer> partitions) {
@@ -47,6 +72,7 @@ final class BatchWriter {
     void finishWrites() {
         applyQueuedWrites();
         tables.forEach(table -> table.rows.applyDeletes());
+        maxQueuedWriteCount = MAX_FIRST_WRITE_COUNT;
     }
 
     /** Updates the edges, domains and masks of the written rows, and invalidates the sets that depend on them. */
@@ -70,16 +96,18 @@ final class BatchWriter {
     }
 
     private void countWrite(int byteCount) {
-        queuedBytes += byteCount;
-        if (++queuedWriteCount == MAX_QUEUED_WRITE_COUNT || queuedBytes >= MAX_QUEUED_BYTES) {
+        if (isQueueFull()) {
             applyQueuedWrites();
         }
+        queuedWriteCount++;
+        queuedBytes += byteCount;
     }
 
     private void applyQueuedWrites() {
         processTables(table -> table.rows.getQueuedWriteCount(), TableGraph::applyQueuedWrites);
         queuedWriteCount = 0;
         queuedBytes = 0;
+        maxQueuedWriteCount = MAX_QUEUED_WRITE_COUNT;
     }
 
     private void processTables(ToIntFunction<TableGraph> rowCounts, BiConsumer<TableGraph, Prefetcher> action) {

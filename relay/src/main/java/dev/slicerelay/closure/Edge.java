@@ -5,6 +5,7 @@ import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.Region;
@@ -145,6 +146,22 @@ final class Edge extends GraphNode {
     /** States that {@code value} has got or lost its owner row. */
     void handleOwnerChange(int value) {
         childFlows.forEach(flow -> invalidateChildren(value, flow.target(), true));
+    }
+
+    /** Loads the records that {@link #applyUpdates} will read for {@code writes}. Several threads may call it while none writes. */
+    void prefetchParentKeys(List<WriteGroup.Write> writes) {
+        if (!domain.index().readsRecordsForLookups()) {
+            return;
+        }
+        ReferenceKey threadEncoder = createEncoder();
+        RowReader reader = table.createReader();
+        List<byte @Nullable []> keys = new ArrayList<>();
+        for (WriteGroup.Write write : writes) {
+            if (write.image != null && write.difference == WriteGroup.Difference.LINKS) {
+                keys.add(threadEncoder.encodeChild(reader.wrap(write.image)));
+            }
+        }
+        domain.index().findIds(keys);
     }
 
     /** Queues the link that the child's {@code columns} describe, which are null if it was deleted. */

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * A relay's copy of the captured tables, with the office set of every row.
  *
  * <p>One thread calls the writer methods, which have the meaning of those of {@code ChangeSink}. The caller excludes the
- * readers of {@link Slices} from the first write of a batch until {@link #commitBatch} returns, for an empty batch too.
+ * readers of {@link Slices} from the first write of a batch that is not {@link #canQueueWrite only queued}
+ * until {@link #commitBatch} returns, for an empty batch too.
  * {@link #releaseHorizons} and {@link #startCheckpoint} need no exclusion. The store may keep the arrays
  * that it is given until the commit. After a writer method has thrown, the store
  * refuses everything but {@link #close}.
@@ -245,7 +246,7 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     private void requireChangeable(Definition next, String operation) {
-        requireBetweenBatches(operation);
+        requireState(isBetweenBatches() && !writer.hasQueuedWrites(), operation);
         if (!canPrepare(next)) {
             throw new IllegalArgumentException("definition " + next.id() + " has another catalog or offices table than "
                     + getDefinition().id());
@@ -253,13 +254,25 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     public void upsertRow(int table, int partition, byte[] image) {
-        startWrite("upsertRow");
+        startQueuedWrite("upsertRow");
         runWrite(() -> writer.upsertRow(table, partition, image));
     }
 
     public void deleteRow(int table, int partition, byte[] key) {
-        startWrite("deleteRow");
+        startQueuedWrite("deleteRow");
         runWrite(() -> writer.deleteRow(table, partition, key));
+    }
+
+    /** Returns whether the next {@link #upsertRow} or {@link #deleteRow} is only queued, and so needs no exclusion of the readers. */
+    public boolean canQueueWrite() {
+        return !writer.isQueueFull();
+    }
+
+    /** Reads the stored rows that the queued writes need, so that the disk is not waited for while the readers are excluded. */
+    public void readQueuedRows() {
+        if (state == State.COMMITTED && writer.hasQueuedWrites()) {
+            runWrite(writer::readQueuedRows);
+        }
     }
 
     /** Deletes each row of {@code partitions} that is not upserted between this call and the commit. */
@@ -289,7 +302,7 @@ public final class SliceStore implements Slices, AutoCloseable {
     /** Computes the office sets at {@code position} and returns the batch's net effect, which is empty for the load. */
     public ChangeSet commitBatch(Position position) {
         requireState(state != State.FAILED && state != State.AWAITING_DEFINITION, "commitBatch");
-        State previousState = state;
+        State previousState = writer.hasQueuedWrites() ? State.WRITING : state;
         // Any exception leaves this state.
         state = State.FAILED;
         if (previousState == State.LOADING) {
@@ -495,7 +508,7 @@ public final class SliceStore implements Slices, AutoCloseable {
         return graph.getActive().tables();
     }
 
-    /** Returns false during the load, during a batch, and after a failed write. */
+    /** Returns false during the load, once a batch has applied a write, and after a failed write. */
     public boolean isBetweenBatches() {
         return state == State.COMMITTED || state == State.AWAITING_DEFINITION;
     }
@@ -507,6 +520,13 @@ public final class SliceStore implements Slices, AutoCloseable {
     private TableGraph getCommittedTable(int table) {
         requireBetweenBatches("reading");
         return getTables().get(table);
+    }
+
+    private void startQueuedWrite(String operation) {
+        requireState(state == State.COMMITTED || state == State.WRITING, operation);
+        if (writer.isQueueFull()) {
+            state = State.WRITING;
+        }
     }
 
     private void startWrite(String operation) {

@@ -158,6 +158,11 @@ final class StoredTable {
         queuedGroups.getLast().writes.add(new WriteGroup.Write(partition, deletedKey, image));
     }
 
+    /** Returns the queued writes that can be compared before any is applied. The key of a copy depends on the earlier writes. */
+    List<WriteGroup> getComparableGroups() {
+        return table.hasSyntheticKey() ? List.of() : queuedGroups;
+    }
+
     int getQueuedWriteCount() {
         return queuedWriteCount;
     }
@@ -174,12 +179,14 @@ final class StoredTable {
     }
 
     private void applyKeyedWrites(int[] linkedColumns, Prefetcher prefetcher) {
-        ParallelTasks.runTasks(Math.ceilDiv(queuedGroups.size(), GROUPS_PER_TASK), task -> {
-            WriteGroup.Comparer comparer = new WriteGroup.Comparer(table, index, linkedColumns);
-            queuedGroups
-                    .subList(task * GROUPS_PER_TASK, Math.min(queuedGroups.size(), (task + 1) * GROUPS_PER_TASK))
-                    .forEach(group -> comparer.compareWrites(group.writes));
-        });
+        if (!queuedGroups.stream().allMatch(WriteGroup::isCompared)) {
+            ParallelTasks.runTasks(
+                    Math.ceilDiv(queuedGroups.size(), GROUPS_PER_TASK),
+                    task -> queuedGroups
+                            .subList(
+                                    task * GROUPS_PER_TASK, Math.min(queuedGroups.size(), (task + 1) * GROUPS_PER_TASK))
+                            .forEach(group -> group.compareWrites(table, index, linkedColumns)));
+        }
         for (WriteGroup group : queuedGroups) {
             int[] rows = new int[group.writes.size()];
             Arrays.setAll(rows, offset -> group.writes.get(offset).row);

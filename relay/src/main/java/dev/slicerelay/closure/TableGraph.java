@@ -118,6 +118,20 @@ final class TableGraph {
         rows.clearValueUpdates();
     }
 
+    /** Adds tasks that compare the queued writes with the stored rows, and load the keys of the parents that they reference. */
+    void addReadTasks(List<Runnable> tasks) {
+        if (rows.getQueuedWriteCount() == 0) {
+            return;
+        }
+        int[] linkedColumns = listLinkedColumns();
+        for (WriteGroup group : rows.getComparableGroups()) {
+            tasks.add(() -> {
+                List<WriteGroup.Write> writes = group.compareWrites(rows.table, index, linkedColumns);
+                edges.forEach(edge -> edge.prefetchParentKeys(writes));
+            });
+        }
+    }
+
     void applyQueuedWrites(Prefetcher prefetcher) {
         rows.applyQueuedWrites(listLinkedColumns(), prefetcher);
     }

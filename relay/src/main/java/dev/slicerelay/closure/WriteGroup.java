@@ -19,6 +19,23 @@ import org.jspecify.annotations.Nullable;
 final class WriteGroup {
     final List<Write> writes = new ArrayList<>();
 
+    /** The number of leading writes that have been compared. */
+    private int comparedCount;
+
+    /** Compares the writes that have not been, and returns them. */
+    List<Write> compareWrites(Table table, KeyIndex index, int[] linkedColumns) {
+        List<Write> newWrites = writes.subList(comparedCount, writes.size());
+        if (!newWrites.isEmpty()) {
+            new Comparer(table, index, linkedColumns).compareWrites(newWrites);
+            comparedCount = writes.size();
+        }
+        return newWrites;
+    }
+
+    boolean isCompared() {
+        return comparedCount == writes.size();
+    }
+
     /** How an upsert differs from the stored row. */
     enum Difference {
         NONE,

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies the change feed to the store and the ledger, and offers them to the sessions of a {@link DeliveryHub}.
  *
- * <p>The capture thread owns the state, and holds the write lock from a batch's first write to its commit. Any
+ * <p>The capture thread owns the state, and holds the write lock from a batch's first applied write to its commit. Any
  * thread may call the getters, and the other methods once the feed has stopped.
  */
 public final class Replica implements ChangeSink, AutoCloseable {
@@ -134,13 +134,13 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void upsertRow(int table, int partition, byte[] image) {
-        lockSliceStore().upsertRow(table, partition, image);
+        prepareWrite().upsertRow(table, partition, image);
         changeCount.increment();
     }
 
     @Override
     public void deleteRow(int table, int partition, byte[] key) {
-        lockSliceStore().deleteRow(table, partition, key);
+        prepareWrite().deleteRow(table, partition, key);
         changeCount.increment();
     }
 
@@ -408,8 +408,14 @@ public final class Replica implements ChangeSink, AutoCloseable {
                 });
     }
 
+    private SliceStore prepareWrite() {
+        SliceStore current = requireNonNull(sliceStore);
+        return current.canQueueWrite() ? current : lockSliceStore();
+    }
+
     private SliceStore lockSliceStore() {
         if (!lock.isWriteLockedByCurrentThread()) {
+            requireNonNull(sliceStore).readQueuedRows();
             lock.writeLock().lock();
         }
         return requireNonNull(sliceStore);

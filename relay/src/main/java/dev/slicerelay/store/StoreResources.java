@@ -66,6 +66,7 @@ public final class StoreResources implements AutoCloseable {
         try {
             FileOperations.createPrivateDirectories(directory);
             Files.deleteIfExists(directory.resolve(Checkpointer.MANIFEST_FILE));
+            Files.deleteIfExists(directory.resolve(Checkpointer.OLD_MANIFEST_FILE));
             Files.deleteIfExists(directory.resolve(Checkpointer.PAGE_FILE));
             deleteUnneededFiles();
         } catch (IOException e) {
@@ -79,7 +80,9 @@ public final class StoreResources implements AutoCloseable {
      * @return the state that was passed to {@link #startCheckpoint}, which {@code isUsable} also gets
      */
     public Optional<byte[]> restore(Predicate<byte[]> isUsable) {
-        if (!Files.exists(directory.resolve(Checkpointer.MANIFEST_FILE))) {
+        // An older release that has used the directory since has replaced the files that the manifest describes.
+        if (!Files.exists(directory.resolve(Checkpointer.MANIFEST_FILE))
+                || Files.exists(directory.resolve(Checkpointer.OLD_MANIFEST_FILE))) {
             return Optional.empty();
         }
         try {

@@ -154,8 +154,8 @@ class SliceStoreDamageTest {
             Files.createDirectory(temporaryManifest);
             assertThatThrownBy(() -> sliceStore.startCheckpoint().join())
                     .hasCauseInstanceOf(UncheckedIOException.class);
-            assertThat(directory.resolve("checkpoint"))
-                    .hasBinaryContent(backups.getLast().get(directory.resolve("checkpoint")));
+            assertThat(directory.resolve("manifest"))
+                    .hasBinaryContent(backups.getLast().get(directory.resolve("manifest")));
             Files.delete(temporaryManifest);
             long pageFileBytes = Files.size(directory.resolve("pages"));
             sliceStore.startCheckpoint().join();
@@ -221,10 +221,19 @@ class SliceStoreDamageTest {
         ByteWriter manifest = new ByteWriter();
         manifest.writeVarint(99);
         manifest.writeFixedLong(Hashing.hashBytes(manifest.toByteArray()));
-        Files.write(directory.resolve("checkpoint"), manifest.toByteArray());
+        Files.write(directory.resolve("manifest"), manifest.toByteArray());
         assertThatThrownBy(() -> SliceStore.open(directory, definition))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("format version 99");
+    }
+
+    @Test
+    void storeOfAnOlderReleaseIsReplaced() throws IOException {
+        Files.writeString(directory.resolve("checkpoint"), "a manifest of format version 6");
+
+        assertThat(SliceStore.open(directory, definition)).isEmpty();
+        SliceStore.create(directory, definition).close();
+        assertThat(listFiles()).isEmpty();
     }
 
     @Test

@@ -121,11 +121,11 @@ class DiskFailureTest {
         Polling.waitUntil(
                 "5 seconds without a checkpoint",
                 ClusterFixture.TIMEOUT,
-                () -> store.resolve("checkpoint").toFile().lastModified() < System.currentTimeMillis() - 5_000);
+                () -> store.resolve("manifest").toFile().lastModified() < System.currentTimeMillis() - 5_000);
 
         FileTrees.deleteTree(relay.getDataDirectory());
 
-        Polling.waitUntil("a new checkpoint", ClusterFixture.TIMEOUT, () -> Files.exists(store.resolve("checkpoint")));
+        Polling.waitUntil("a new checkpoint", ClusterFixture.TIMEOUT, () -> Files.exists(store.resolve("manifest")));
         assertThat(Files.getPosixFilePermissions(store)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
         fixture.startObservedOffice("2", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();

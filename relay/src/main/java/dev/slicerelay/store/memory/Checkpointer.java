@@ -27,10 +27,17 @@ import org.jspecify.annotations.Nullable;
  * rename of the manifest commits them. A crash at any point leaves the previous checkpoint intact.
  */
 public final class Checkpointer implements AutoCloseable {
-    public static final String MANIFEST_FILE = "checkpoint";
+    public static final String MANIFEST_FILE = "manifest";
+
+    /**
+     * The manifest of format versions up to 6. Their relays refuse a newer one under this name, whereas without it they delete the page
+     * file and the segments, and rebuild the store. So that release can return to the directory.
+     */
+    public static final String OLD_MANIFEST_FILE = "checkpoint";
+
     public static final String TEMPORARY_FILE = "checkpoint.tmp";
     public static final String PAGE_FILE = "pages";
-    private static final int FORMAT_VERSION = 6;
+    private static final int FORMAT_VERSION = 7;
 
     private final Path directory;
     private final Consumer<MalformedDataException> damageListener;

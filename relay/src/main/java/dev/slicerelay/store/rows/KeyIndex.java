@@ -111,6 +111,10 @@ public final class KeyIndex {
         return ids;
     }
 
+    public boolean readsRecordsForLookups() {
+        return hasInexactHashes.get() != 0;
+    }
+
     /** Ends a chain of ids at their addresses. */
     public void prefetchAddresses(Prefetcher ids) {
         ids.followRecords(entries, 2, 0, 0);

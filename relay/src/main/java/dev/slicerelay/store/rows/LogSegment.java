@@ -8,6 +8,7 @@ import dev.slicerelay.model.MalformedDataException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -47,9 +48,9 @@ final class LogSegment implements AutoCloseable {
                 throw new MalformedDataException(path + " has " + channel.size() + " bytes, expected " + capacity);
             }
             arena = Arena.ofShared();
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena)
-                    .asByteBuffer()
-                    .order(ByteOrder.LITTLE_ENDIAN);
+            MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena);
+            MappingAdvice.adviseRandomAccess(memory);
+            mapping = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         }
     }
 

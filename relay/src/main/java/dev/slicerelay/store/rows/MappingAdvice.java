@@ -1,0 +1,50 @@
+package dev.slicerelay.store.rows;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the kernel how a file mapping is read. Without that, each page fault reads the device's whole read-ahead window, which can
+ * be 8 MiB for one row. Advice affects only speed, so it is skipped on a platform without {@code posix_madvise}.
+ */
+final class MappingAdvice {
+    // Linux and macOS agree on this value.
+    private static final int RANDOM = 1;
+
+    private static final @Nullable MethodHandle ADVISE = findFunction();
+
+    private MappingAdvice() {}
+
+    @SuppressWarnings("restricted")
+    private static @Nullable MethodHandle findFunction() {
+        Linker linker = Linker.nativeLinker();
+        FunctionDescriptor descriptor = FunctionDescriptor.of(
+                ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
+        return linker.defaultLookup()
+                .find("posix_madvise")
+                .map(function -> linker.downcallHandle(function, descriptor))
+                .orElse(null);
+    }
+
+    /** Makes a page fault in {@code mapping} read one page. */
+    static void adviseRandomAccess(MemorySegment mapping) {
+        callFunction(mapping, RANDOM);
+    }
+
+    private static void callFunction(MemorySegment range, int advice) {
+        if (ADVISE == null) {
+            return;
+        }
+        try {
+            int _ = (int) ADVISE.invokeExact(range, range.byteSize(), advice);
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new IllegalStateException("posix_madvise failed for advice " + advice, e);
+        }
+    }
+}
