@@ -73,7 +73,8 @@ final class Fleet {
     @Option(
             names = "--office-machines",
             paramLabel = "N",
-            description = "The number of machines with the role offices. Default: 8, or 40 for large-fleet.")
+            description =
+                    "The number of machines with the role offices. Default: 8; 40 for large-fleet, and 50 for full-fleet.")
     private int officeMachineCount;
 
     @Option(
@@ -114,7 +115,7 @@ final class Fleet {
                     "--run " + runName + " must be a new name, and the sizes must be the source's: " + source.scale());
         }
         try (Product product = new Product(run.options(), getDatabase(SourceHost.DATABASE_NAME));
-                UsageMonitor monitor = new UsageMonitor()) {
+                UsageMonitor monitor = new UsageMonitor(getMachineName())) {
             if (role == Role.LOAD) {
                 return Optional.of(runLoad(run, records, source, product, monitor));
             }
@@ -182,8 +183,16 @@ final class Fleet {
                 relay.getProcess().getPid() + "\n");
     }
 
+    private String getMachineName() {
+        return switch (role) {
+            case SOURCE, LOAD -> "source";
+            case RELAY -> "relay-" + (index + 1);
+            case OFFICES -> "offices-" + (index + 1);
+        };
+    }
+
     private Path getNodeDirectory(Options options) {
-        return options.getDataDirectory().resolve((role == Role.RELAY ? "relay-" : "offices-") + (index + 1));
+        return options.getDataDirectory().resolve(getMachineName());
     }
 
     /** Executes and acknowledges each step, until the run ends. */

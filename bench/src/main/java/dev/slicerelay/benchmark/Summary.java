@@ -72,8 +72,48 @@ final class Summary {
                     + " " + stages.path("rowWriteCount") + " rows, "
                     + stages.path("wireByteCount").asLong() / 1_000_000 + " MB");
         }
+        addBreakdown(move.path("breakdown"));
         addLag("  uninvolved lag", move.path("uninvolvedLag"));
         addLoad(move);
+    }
+
+    private void addBreakdown(JsonNode breakdown) {
+        breakdown
+                .path("phases")
+                .forEachEntry((phase, figures) -> lines.add(
+                        "  " + phase + ", half/90%/last s: offices " + formatQuantiles(figures.path("offices"))
+                                + ", machines " + formatQuantiles(figures.path("machines"))));
+        breakdown
+                .path("usageUntil90Percent")
+                .forEachEntry((name, usage) -> addUsage("  until 90%% have committed, " + name, usage));
+        for (JsonNode machine : breakdown.path("lastMachines")) {
+            addLine(
+                    "  last: %s with %s moving offices, received after %s s, committed after %s s",
+                    machine, "name", "officeCount", "receivedSeconds", "committedSeconds");
+            addUsage("    until then", machine.path("usage"));
+        }
+    }
+
+    private static String formatQuantiles(JsonNode seconds) {
+        return seconds.valueStream()
+                .map(value -> String.format(Locale.ROOT, "%.2f", value.asDouble()))
+                .collect(Collectors.joining("/"));
+    }
+
+    private void addUsage(String label, JsonNode usage) {
+        addLine(
+                label + ": user %s%%, kernel %s%%, disk wait %s%%, idle %s%%, stolen %s%%;"
+                        + " MB a machine read %s, written %s, received %s, sent %s",
+                usage,
+                "userPercent",
+                "kernelPercent",
+                "diskWaitPercent",
+                "idlePercent",
+                "stolenPercent",
+                "readMb",
+                "writtenMb",
+                "receivedMb",
+                "sentMb");
     }
 
     private static String formatStage(String label, JsonNode seconds) {

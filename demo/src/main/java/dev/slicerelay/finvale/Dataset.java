@@ -28,15 +28,20 @@ public final class Dataset {
         createLists();
         createMoves();
         getOffices().forEach(this::assignLists);
+        if (scale.isSample()) {
+            removeUnassignedLists();
+        }
         double rowsPerCustomer = TableDefinition.ALL.stream()
                 .filter(table -> table.group() == TableDefinition.Group.CUSTOMER)
                 .mapToDouble(TableDefinition::weight)
                 .sum();
-        long customerCount = scale.scaleRowCount(260e6 / rowsPerCustomer);
+        long customerCount = scale.scaleRowCount(260e6 * scale.getOfficeFraction() / rowsPerCustomer);
         for (TableDefinition table : TableDefinition.ALL) {
-            long rowCount = table.group() == TableDefinition.Group.CUSTOMER
-                    ? Math.round(customerCount * table.weight())
-                    : scale.scaleRowCount(table.weight());
+            long rowCount = switch (table.group()) {
+                case CUSTOMER -> Math.round(customerCount * table.weight());
+                case HEAD_OFFICE -> scale.scaleRowCount(table.weight() * scale.getOfficeFraction());
+                case REFERENCE, OFFICE, CATALOG, PRICING -> scale.scaleRowCount(table.weight());
+            };
             rowCounts.put(table.name(), Math.max(20, rowCount));
         }
         rowCounts.put("office", (long) scale.officeCount());
@@ -102,6 +107,17 @@ public final class Dataset {
         }
     }
 
+    /** Renumbers the remaining lists, whose prices keep their ids. */
+    private void removeUnassignedLists() {
+        getRegularLists().removeIf(list -> list.offices().isEmpty());
+        for (int index = scale.moveCount() + 1; index < lists.size(); index++) {
+            PriceList list = lists.get(index);
+            lists.set(
+                    index,
+                    new PriceList(index + 1, list.firstPriceId(), list.priceCount(), productCount, list.offices()));
+        }
+    }
+
     /** An office that holds the list of another move has half of the products, so it gains only if no other can. */
     private void createMoves() {
         SplittableRandom random = scale.createRandom("moves", 0);
@@ -134,7 +150,7 @@ public final class Dataset {
         double absentProductFraction = 1;
         // With few offices the customers alone reach the target; they count for at most half, so that lists are held.
         double customerRowCount =
-                Math.min(targetRowCount / 2, scale.scaleRowCount(260e6) / (double) scale.officeCount());
+                Math.min(targetRowCount / 2, scale.scaleRowCount(260e6) / (double) scale.fleetOfficeCount());
         double rowCount = customerRowCount;
         while (rowCount < targetRowCount && !candidates.isEmpty()) {
             PriceList list = candidates.remove(Zipf.drawRank(random, candidates.size(), 0.9));

@@ -16,6 +16,11 @@ public final class TransactionMix {
     /** The mean share of offices that a price change reaches: with 1,500 offices, 18% of 8% is 21.6 per change. */
     private static final double PRICE_FAN_OUT_SHARE = 0.08;
 
+    /** Of 100 transactions, 80 are customer activity, 18 change prices, 1 changes products and 1 is administration. */
+    private static final int CUSTOMER_PERCENT = 80;
+
+    private static final int PRICE_PERCENT = 18;
+    private static final int PRODUCT_PERCENT = 1;
     private static final int MOVED_LIST_PERCENT = 10;
     private static final int MINIMUM_OPEN_ORDER_COUNT = 500;
     private static final List<String> AMENDED_TABLES = List.of("shipment", "sales_order", "invoice_line", "order_line");
@@ -58,17 +63,26 @@ public final class TransactionMix {
 
     Transaction drawTransaction(int maximumRowCount) {
         int rowCount = 1 + random.nextInt(maximumRowCount);
-        int percentile = random.nextInt(100);
-        if (percentile < 80) {
-            return drawCustomerActivity(rowCount, maximumRowCount);
-        }
-        if (percentile < 98) {
+        double percentile = 100 * random.nextDouble(computeRateFraction(dataset.getScale()));
+        if (percentile < PRICE_PERCENT) {
             PriceList list = random.nextInt(100) < MOVED_LIST_PERCENT ? movedList : drawList(listExponent);
             return Transaction.createPriceUpdate(list, drawIds(list.firstPriceId(), list.priceCount(), rowCount));
         }
-        return percentile < 99
-                ? Transaction.createProductUpdate(drawIds(1, dataset.getRowCount("product"), rowCount))
+        if (percentile < PRICE_PERCENT + PRODUCT_PERCENT) {
+            return Transaction.createProductUpdate(drawIds(1, dataset.getRowCount("product"), rowCount));
+        }
+        return random.nextInt(100 - PRICE_PERCENT - PRODUCT_PERCENT) < CUSTOMER_PERCENT
+                ? drawCustomerActivity(rowCount, maximumRowCount)
                 : drawAdministration(rowCount);
+    }
+
+    /**
+     * Returns the fraction of the whole fleet's transactions that {@code scale} has: all changes of prices and products,
+     * and its offices' share of the others.
+     */
+    public static double computeRateFraction(Scale scale) {
+        double sharedFraction = (PRICE_PERCENT + PRODUCT_PERCENT) / 100.0;
+        return sharedFraction + (1 - sharedFraction) * scale.getOfficeFraction();
     }
 
     /** Makes a committed order available for cancellation. */

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
@@ -28,6 +29,27 @@ class FinvaleTest {
             assertThat(move.gainers()).hasSize(200).doesNotContainAnyElementsOf(move.losers());
             assertThat(move.losers()).hasSize(40);
         });
+    }
+
+    @Test
+    void sampleGivesEachOfficeItsRowsOfTheWholeFleet() {
+        Dataset fleet = new Dataset(new Scale(1, 400_000_000, 1500, 3, 300_000, 200, 40));
+        Dataset sample = new Dataset(new Scale(1, 400_000_000, 50, 3, 300_000, 30, 6, 1500));
+
+        assertThat(sample.getTotalRowCount()).isLessThan(fleet.getTotalRowCount() / 5);
+        assertThat(sample.getRowCount("product")).isEqualTo(fleet.getRowCount("product"));
+        assertThat(sample.getRowCount("customer") / 50).isEqualTo(fleet.getRowCount("customer") / 1500);
+        assertThat(sample.getOffices())
+                .allSatisfy(office -> assertThat(findFirstPriceIds(sample, office))
+                        .isNotEmpty()
+                        .isEqualTo(findFirstPriceIds(fleet, office)));
+    }
+
+    private static List<Long> findFirstPriceIds(Dataset dataset, int office) {
+        return dataset.getRegularLists().stream()
+                .filter(list -> list.offices().contains(office))
+                .map(PriceList::firstPriceId)
+                .toList();
     }
 
     @Test

@@ -40,6 +40,10 @@ class BenchmarkTest {
         assertThat(lastMove.at("/gainers/rowWriteCount").asLong()).isGreaterThan(8 * 3000);
         assertThat(lastMove.at("/losers/rowWriteCount").asLong()).isGreaterThan(2 * 3000);
         assertThat(output.toString()).containsPattern("gainers, median/last s: first message [0-9.]+/[0-9.]+;");
+        assertThat(lastMove.at("/breakdown/phases/committed/offices/lastSeconds"))
+                .isEqualTo(lastMove.get("seconds"));
+        assertThat(lastMove.at("/breakdown/lastMachines/0/officeCount").asInt()).isEqualTo(10);
+        assertThat(output.toString()).contains("until 90% have committed, office machines: user ");
     }
 
     @Test

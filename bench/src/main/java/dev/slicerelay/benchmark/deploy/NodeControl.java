@@ -14,6 +14,8 @@ public interface NodeControl {
         DELETE_DATABASE,
         /** Starts a local writer at each office process that has none. */
         START_WRITER,
+        /** Removes the databases of running office processes from the page cache. It needs GNU dd. */
+        EVICT_DATABASE,
         ADD_LOCAL_INDEXES,
         ADD_LOCAL_TRIGGER,
         /** Replaces running office processes with {@link SpoolProbe} processes, until they are stopped. */

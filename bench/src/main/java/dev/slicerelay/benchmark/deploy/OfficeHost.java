@@ -9,6 +9,7 @@ import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Parallel;
+import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.NodeProcess;
@@ -134,6 +135,7 @@ public final class OfficeHost implements AutoCloseable {
             case RESTORE_DATABASE -> restoreDatabases(localOffices);
             case DELETE_DATABASE -> deleteDatabases(localOffices);
             case START_WRITER -> forEachProcess(localOffices, this::startWriter);
+            case EVICT_DATABASE -> forEachProcess(localOffices, this::evictDatabase);
             case ADD_LOCAL_INDEXES -> executeScript(localOffices, "local-indexes.sql");
             case ADD_LOCAL_TRIGGER -> executeScript(localOffices, "local-trigger.sql");
             case REPLACE_WITH_PROBE ->
@@ -153,6 +155,15 @@ public final class OfficeHost implements AutoCloseable {
     private void executeScript(List<Integer> candidates, String resourceName) throws Exception {
         String sql = Queries.loadResource(OfficeHost.class, resourceName);
         forEachProcess(candidates, office -> getDatabase(office).execute(sql));
+    }
+
+    /** Uses another process, because closing the file in this one would release the local writer's locks. */
+    private void evictDatabase(int office) {
+        for (String suffix : List.of("", "-wal")) {
+            Path file = resolveFile(office, "database/office.db" + suffix);
+            CommandResult.run(List.of("dd", "of=" + file, "oflag=nocache", "conv=nocreat,notrunc,fdatasync", "count=0"))
+                    .requireSuccess();
+        }
     }
 
     private void startWriter(int office) throws SQLException {

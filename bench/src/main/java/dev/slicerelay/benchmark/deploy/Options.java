@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.Scale;
+import dev.slicerelay.finvale.TransactionMix;
 import dev.slicerelay.testkit.Launcher;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -84,7 +85,7 @@ public final class Options {
     @Option(names = "--losers", paramLabel = "N", description = "Offices that lose a moved list.")
     private @Nullable Integer loserCount;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Offered row changes per second.")
+    @Option(names = "--rate", paramLabel = "N", description = "Offered row changes per second, with the whole fleet.")
     private @Nullable Integer changeRate;
 
     @Option(
@@ -96,9 +97,8 @@ public final class Options {
     @Option(
             names = "--verified-offices",
             paramLabel = "N",
-            defaultValue = "50",
-            description = "Random office databases to compare with SQL. Default: ${DEFAULT-VALUE}.")
-    private int verifiedOfficeCount;
+            description = "Random office databases to compare with SQL.")
+    private @Nullable Integer verifiedOfficeCount;
 
     @Option(names = "--no-floor", hidden = true, description = "Has no effect.")
     @SuppressWarnings("UnusedVariable")
@@ -166,14 +166,16 @@ public final class Options {
     }
 
     public Scale createScale() {
+        int scaleOfficeCount = requireNonNullElse(officeCount, profile.scale.officeCount());
         return new Scale(
                 requireNonNullElse(seed, profile.scale.seed()),
                 requireNonNullElse(rowCount, profile.scale.rowCount()),
-                requireNonNullElse(officeCount, profile.scale.officeCount()),
+                scaleOfficeCount,
                 requireNonNullElse(moveCount, profile.scale.moveCount()),
                 requireNonNullElse(movedPriceCount, profile.scale.movedPriceCount()),
                 requireNonNullElse(gainerCount, profile.scale.gainerCount()),
-                requireNonNullElse(loserCount, profile.scale.loserCount()));
+                requireNonNullElse(loserCount, profile.scale.loserCount()),
+                profile.scale.isSample() ? profile.scale.fleetOfficeCount() : scaleOfficeCount);
     }
 
     public PeakLoad.Settings createLoadSettings(int maximumRowCount) {
@@ -209,7 +211,8 @@ public final class Options {
     }
 
     public int getChangeRate() {
-        return requireNonNullElse(changeRate, profile.changeRate);
+        return (int) Math.round(
+                requireNonNullElse(changeRate, profile.changeRate) * TransactionMix.computeRateFraction(createScale()));
     }
 
     public int getSeconds() {
@@ -217,7 +220,7 @@ public final class Options {
     }
 
     public int getVerifiedOfficeCount() {
-        return verifiedOfficeCount;
+        return requireNonNullElse(verifiedOfficeCount, profile.getVerifiedOfficeCount());
     }
 
     public Pattern getSchemaChanges() {
@@ -225,7 +228,7 @@ public final class Options {
     }
 
     public boolean hasLocalWriters() {
-        return hasLocalWriters;
+        return hasLocalWriters || profile.hasLocalWriters();
     }
 
     public int getOfflineOfficeCount() {

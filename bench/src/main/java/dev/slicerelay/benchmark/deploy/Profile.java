@@ -10,7 +10,9 @@ public enum Profile {
     SINGLE_HOST(new Scale(1, 20_000_000, 300, 3, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
     FLEET(new Scale(1, 30_000_000, 1500, 3, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
     LARGE_FLEET(new Scale(1, 150_000_000, 1500, 3, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
-    FULL_DATA(new Scale(1, 400_000_000, 1500, 3, 300_000, 200, 40), 50, 12_000, 30);
+    FULL_DATA(new Scale(1, 400_000_000, 1500, 3, 300_000, 200, 40), 50, 12_000, 30),
+    FULL_SLICES(new Scale(1, 400_000_000, 48, 6, 300_000, 30, 6, 1500), Integer.MAX_VALUE, 12_000, 12),
+    FULL_FLEET(new Scale(1, 400_000_000, 1500, 6, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30);
 
     @SuppressWarnings("ImmutableEnumChecker") // A record of primitives.
     final Scale scale;
@@ -27,16 +29,34 @@ public enum Profile {
     }
 
     public boolean requiresSeveralMachines() {
-        return this == FLEET || this == LARGE_FLEET;
+        return this == FLEET || this == LARGE_FLEET || this == FULL_FLEET;
     }
 
     public int getOfficeMachineCount() {
-        return this == LARGE_FLEET ? 40 : 8;
+        return switch (this) {
+            case FULL_FLEET -> 50;
+            case LARGE_FLEET -> 40;
+            default -> 8;
+        };
     }
 
-    /** The source of {@link #LARGE_FLEET} leaves little of its disk for WAL. */
+    boolean hasLocalWriters() {
+        return this == FULL_SLICES || this == FULL_FLEET;
+    }
+
+    /** Whether the offices' files leave the page cache before each move. */
+    public boolean evictsFiles() {
+        return this == FULL_SLICES;
+    }
+
+    /** The number of random offices to compare with SQL, besides gainers and losers. */
+    int getVerifiedOfficeCount() {
+        return this == FULL_SLICES || this == FULL_FLEET ? 4 : 50;
+    }
+
+    /** The larger sources leave little of their disk for WAL. */
     String getMaxWalSize() {
-        return this == LARGE_FLEET ? "2GB" : "6GB";
+        return this == LARGE_FLEET || this == FULL_SLICES || this == FULL_FLEET ? "2GB" : "6GB";
     }
 
     @Override

@@ -14,9 +14,11 @@ import java.util.Map;
  * @param connectionMicros each time at which a relay welcomed an office
  */
 public record MachineReport(
+        String name,
         String hardware,
         long clockErrorMicros,
         List<UsageMonitor.Sample> usage,
+        List<MachineCounters> counters,
         List<String> warnings,
         Map<Integer, DeliveryLog> deliveries,
         List<Long> verifiedRowCounts,
@@ -25,9 +27,11 @@ public record MachineReport(
     public static MachineReport createReport(UsageMonitor monitor, ClockOffset offset, List<String> warnings) {
         String hardware = Parallel.CORE_COUNT + " cores, " + Math.round(getMemoryBytes() / 0x1p30) + " GiB";
         return new MachineReport(
+                monitor.getMachineName(),
                 hardware,
                 offset.computeErrorMicros(),
                 monitor.getSamples(offset.estimateMicros()),
+                monitor.getCounters(offset.estimateMicros()),
                 warnings,
                 Map.of(),
                 List.of(),
@@ -45,6 +49,15 @@ public record MachineReport(
             List<LocalWrite> writes,
             List<Long> connections) {
         return new MachineReport(
-                hardware, clockErrorMicros, usage, warnings, deliveryLogs, rowCounts, writes, connections);
+                name,
+                hardware,
+                clockErrorMicros,
+                usage,
+                counters,
+                warnings,
+                deliveryLogs,
+                rowCounts,
+                writes,
+                connections);
     }
 }

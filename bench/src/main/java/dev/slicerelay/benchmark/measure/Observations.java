@@ -34,6 +34,10 @@ public final class Observations {
         return recording;
     }
 
+    List<MachineReport> getMachines() {
+        return machines;
+    }
+
     /** Describes the local writes that began in {@code interval}. */
     public ObjectNode describeLocalWrites(Interval interval) {
         List<LocalWrite> writes = machines.stream()

@@ -6,6 +6,7 @@ import dev.slicerelay.testkit.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,15 +20,22 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
-/** Samples the CPU time, memory and disk writes of each role's processes from Linux's {@code /proc}. Thread-safe. */
+/**
+ * Samples the CPU time, memory and disk writes of each role's processes, and the {@link MachineCounters}, from Linux's
+ * {@code /proc}. Thread-safe.
+ */
 public final class UsageMonitor implements AutoCloseable {
     private static final double TICKS_PER_SECOND = 100;
+    private static final Duration COUNTER_INTERVAL = Duration.ofMillis(100);
 
     private final Map<String, Supplier<LongStream>> pidsByRole = new ConcurrentHashMap<>();
     private final Map<Long, Reading> previousReadings = new HashMap<>();
     private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     private long previousMicros = Transaction.readClockMicros();
     private final PeriodicTask task = new PeriodicTask(this::takeSamples);
+    private final Queue<MachineCounters> counters = new ConcurrentLinkedQueue<>();
+    private final PeriodicTask counterTask = new PeriodicTask(this::sampleCounters, Duration.ZERO, COUNTER_INTERVAL);
+    private final String machineName;
 
     /**
      * What the processes of one role used between two times.
@@ -51,6 +59,31 @@ public final class UsageMonitor implements AutoCloseable {
     }
 
     private record Reading(long cpuTicks, long writtenBytes, long anonymousKib, long peakResidentKib) {}
+
+    /** Monitors the only machine of a run. */
+    public UsageMonitor() {
+        this("machine");
+    }
+
+    public UsageMonitor(String machineName) {
+        this.machineName = machineName;
+    }
+
+    String getMachineName() {
+        return machineName;
+    }
+
+    List<MachineCounters> getCounters(long clockOffsetMicros) {
+        return counters.stream()
+                .map(sample -> sample.addClockOffset(clockOffsetMicros))
+                .toList();
+    }
+
+    private void sampleCounters() throws IOException {
+        if (MachineCounters.isAvailable()) {
+            counters.add(MachineCounters.readCounters(Transaction.readClockMicros()));
+        }
+    }
 
     public void addRole(String role, Supplier<LongStream> pids) {
         pidsByRole.put(role, pids);
@@ -136,5 +169,6 @@ public final class UsageMonitor implements AutoCloseable {
     @Override
     public void close() {
         task.close();
+        counterTask.close();
     }
 }

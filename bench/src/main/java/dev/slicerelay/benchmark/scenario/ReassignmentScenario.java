@@ -1,10 +1,12 @@
 package dev.slicerelay.benchmark.scenario;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.deploy.NodeControl;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.Interval;
 import dev.slicerelay.benchmark.measure.LagPlot;
+import dev.slicerelay.benchmark.measure.MoveBreakdown;
 import dev.slicerelay.benchmark.measure.Observations;
 import dev.slicerelay.finvale.Move;
 import dev.slicerelay.finvale.PeakLoad;
@@ -47,6 +49,12 @@ final class ReassignmentScenario {
             throws Exception {
         workload.prepareMove(move);
         try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
+            if (workload.getOptions().getProfile().evictsFiles()) {
+                workload.getNodeControl()
+                        .applyAction(
+                                NodeControl.Action.EVICT_DATABASE,
+                                workload.getOptions().getProcessOffices());
+            }
             long startMicros = workload.sleepForFraction(1 / 6.0).startMicros();
             long transactionStartMicros = Transaction.readClockMicros();
             Commit commit = workload.commitMove(move);
@@ -96,7 +104,7 @@ final class ReassignmentScenario {
                         offices -> observations.findPropagation(commit, offices).toSeconds())
                 .sorted()
                 .forEach(figures.putArray("machineSeconds")::add);
-        return figures;
+        return figures.set("breakdown", new MoveBreakdown(observations, commit).toJson());
     }
 
     /** Describes when the deliveries began to arrive, how long they took from then, and when they were durable. */
