@@ -14,29 +14,31 @@ import java.util.stream.Gatherers;
 final class QueriedTupleGraph implements TupleGraph {
     private static final int ROWS_PER_PREDICATE = 100_000;
 
-    private final Connection connection;
+    private final SnapshotReader reader;
 
-    QueriedTupleGraph(Connection connection) {
-        this.connection = connection;
+    QueriedTupleGraph(SnapshotReader reader) {
+        this.reader = reader;
     }
 
     @Override
     public List<TupleId> findRoots(RootRule rule, String officeId) throws SQLException {
-        List<TupleId> rows = new ArrayList<>();
-        Queries.forEachRow(
-                connection,
-                "SELECT * FROM (" + rule.query() + ") root WHERE office_id = " + Queries.quoteLiteral(officeId),
-                result -> rows.add(TupleId.read(result, 1)));
-        return rows;
+        return readTupleIds(
+                reader.connection(),
+                "SELECT * FROM (" + rule.query() + ") root WHERE office_id = " + Queries.quoteLiteral(officeId));
     }
 
     @Override
     public List<TupleId> followEdge(JoinEdge edge, Set<TupleId> fromRows) throws SQLException {
+        List<String> queries =
+                formatPredicates(fromRows).stream().map(edge::formatTargetQuery).toList();
+        return reader.readQueries(queries, QueriedTupleGraph::readTupleIds).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<TupleId> readTupleIds(Connection connection, String query) throws SQLException {
         List<TupleId> rows = new ArrayList<>();
-        for (String predicate : formatPredicates(fromRows)) {
-            Queries.forEachRow(
-                    connection, edge.formatTargetQuery(predicate), result -> rows.add(TupleId.read(result, 1)));
-        }
+        Queries.forEachRow(connection, query, result -> rows.add(TupleId.read(result, 1)));
         return rows;
     }
 

@@ -49,7 +49,8 @@ public final class SliceOracle {
         try (Connection sourceConnection = openSnapshot(source);
                 Connection officeConnection = openSnapshot(office)) {
             ResolvedRules rules = new ResolvedRules(sourceConnection, rulesText);
-            Map<Relation, Set<TupleId>> slice = new QueriedTupleGraph(sourceConnection).computeSlice(rules, officeId);
+            SnapshotReader sourceReader = new SnapshotReader(source, sourceConnection);
+            Map<Relation, Set<TupleId>> slice = new QueriedTupleGraph(sourceReader).computeSlice(rules, officeId);
             List<String> differences = new ArrayList<>();
             for (Relation relation : rules.getReplicatedRelations()) {
                 String select = "SELECT " + rules.formatSelectList(relation) + " FROM ";
@@ -59,8 +60,11 @@ public final class SliceOracle {
                                 .toList();
                 String officeTable = office.isSqlite() ? Queries.quoteIdentifier(relation.name()) : relation.sqlName();
                 differences.addAll(compareRows(
-                        new RowScan(sourceConnection, relation.name(), sourceQueries),
-                        new RowScan(officeConnection, relation.name(), List.of(select + officeTable + " t"))));
+                        new RowScan(sourceReader, relation.name(), sourceQueries),
+                        new RowScan(
+                                new SnapshotReader(office, officeConnection),
+                                relation.name(),
+                                List.of(select + officeTable + " t"))));
             }
             return new SliceComparison(
                     slice.values().stream().mapToLong(Set::size).sum(), differences);
@@ -73,7 +77,8 @@ public final class SliceOracle {
     public Map<String, Long> sumOverSlice(String officeId, String expression) {
         try (Connection connection = openSnapshot(source)) {
             ResolvedRules rules = new ResolvedRules(connection, rulesText);
-            Map<Relation, Set<TupleId>> slice = new QueriedTupleGraph(connection).computeSlice(rules, officeId);
+            Map<Relation, Set<TupleId>> slice =
+                    new QueriedTupleGraph(new SnapshotReader(source, connection)).computeSlice(rules, officeId);
             Map<String, Long> sums = new TreeMap<>();
             for (Relation relation : rules.getReplicatedRelations()) {
                 sums.put(relation.name(), 0L);
@@ -121,16 +126,23 @@ public final class SliceOracle {
         return differences;
     }
 
-    private record RowScan(Connection connection, String tableName, List<String> queries) {
+    private record RowScan(SnapshotReader reader, String tableName, List<String> queries) {
         long[] readSortedHashes() throws SQLException {
+            return reader.readQueries(queries, this::readHashes).stream()
+                    .flatMapToLong(LongStream::of)
+                    .sorted()
+                    .toArray();
+        }
+
+        private long[] readHashes(Connection connection, String query) throws SQLException {
             LongStream.Builder hashes = LongStream.builder();
-            forEachRow(row -> hashes.add(CanonicalRowFormatter.hashRow(row)));
-            return hashes.build().sorted().toArray();
+            forEachRow(connection, List.of(query), row -> hashes.add(CanonicalRowFormatter.hashRow(row)));
+            return hashes.build().toArray();
         }
 
         List<String> findRowsNotIn(long[] sortedHashes) throws SQLException {
             List<String> rows = new ArrayList<>();
-            forEachRow(row -> {
+            forEachRow(reader.connection(), queries, row -> {
                 if (rows.size() < MAX_REPORTED_ROWS_PER_TABLE
                         && Arrays.binarySearch(sortedHashes, CanonicalRowFormatter.hashRow(row)) < 0) {
                     rows.add(row.substring(0, Math.min(row.length(), MAX_REPORTED_ROW_LENGTH)));
@@ -139,9 +151,10 @@ public final class SliceOracle {
             return rows;
         }
 
-        private void forEachRow(Consumer<String> consumer) throws SQLException {
+        private void forEachRow(Connection connection, List<String> scannedQueries, Consumer<String> consumer)
+                throws SQLException {
             CanonicalRowFormatter formatter = new CanonicalRowFormatter(tableName, 1);
-            for (String query : queries) {
+            for (String query : scannedQueries) {
                 Queries.forEachRow(connection, query, result -> consumer.accept(formatter.formatRow(result)));
             }
         }

@@ -15,6 +15,12 @@ record TupleId(long tableOid, long blockNumber, int itemNumber) {
                 Integer.parseInt(ctid, commaIndex + 1, ctid.length() - 1, 10));
     }
 
+    /** The default hash collides for neighbouring pages, and this one keeps a set's iteration nearly in page order. */
+    @Override
+    public int hashCode() {
+        return (int) ((blockNumber << 7) + itemNumber + tableOid * 31);
+    }
+
     String formatCtid() {
         return "(" + blockNumber + "," + itemNumber + ")";
     }

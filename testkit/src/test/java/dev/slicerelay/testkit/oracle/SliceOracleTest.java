@@ -57,6 +57,23 @@ class SliceOracleTest {
     }
 
     @Test
+    void findsOneWrongValueInASliceThatIsReadInParallel() {
+        source.execute("INSERT INTO invoice (id, buyer_id) SELECT n, 3 FROM generate_series(10, 200009) n");
+        office.execute("""
+                WITH RECURSIVE series (n) AS (SELECT 10 UNION ALL SELECT n + 1 FROM series WHERE n < 200009)
+                INSERT INTO invoice (id, buyer_id) SELECT n, iif(n = 150000, 2, 3) FROM series
+                """);
+
+        SliceOracle.SliceComparison comparison = oracle.compareOffice("1", office);
+
+        assertThat(comparison.expectedRowCount()).isEqualTo(200_007);
+        assertThat(comparison.differences())
+                .containsExactly(
+                        "missing invoice buyer_id=3 id=150000 issued_at=NULL payer_id=NULL total=NULL",
+                        "unexpected invoice buyer_id=2 id=150000 issued_at=NULL payer_id=NULL total=NULL");
+    }
+
+    @Test
     void reportsMissingRowExtraRowAndWrongStorageClass() {
         office.execute("UPDATE branch SET id = 3 WHERE id = 2; UPDATE account SET name = 7 WHERE id = 3");
 
