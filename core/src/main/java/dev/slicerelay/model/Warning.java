@@ -1,5 +1,6 @@
 package dev.slicerelay.model;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -8,7 +9,7 @@ import java.util.List;
  * @param text full sentences that name the object and the fix. The text must not quote a row's key or values.
  */
 public record Warning(Kind kind, String text) {
-    /** In lower case, the {@code kind} in JSON and in the metric {@code slicerelay_warnings}. The wire has the ordinal. */
+    /** In lower case, the {@code kind} in JSON and in the metric {@code slicerelay_warnings}. The wire has the name. */
     public enum Kind {
         /** A replicated table references one that the last {@code init} did not reach. It makes {@code verify} fail. */
         TABLE_AWAITS_INIT,
@@ -29,7 +30,17 @@ public record Warning(Kind kind, String text) {
         /** It stays listed while its relay is down, because it is the likely cause. */
         STORE_TOO_LARGE,
         TYPE_NOT_CONVERTED,
-        LOCAL_VALUES_UNMATCHED
+        LOCAL_VALUES_UNMATCHED,
+
+        /** A kind that a node of another release has reported, and this one does not know. */
+        OTHER;
+
+        public static Kind fromName(String name) {
+            return Arrays.stream(values())
+                    .filter(kind -> kind.name().equals(name))
+                    .findFirst()
+                    .orElse(OTHER);
+        }
     }
 
     /** {@code columns} have the form {@code table.column}. */

@@ -3,6 +3,7 @@ package dev.slicerelay.protocol;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
@@ -76,6 +77,26 @@ public final class ComparisonScanner implements AutoCloseable {
             hashes.put(ByteBuffer.wrap(key), answer.readFixedLong());
         }
         return hashes;
+    }
+
+    /** Throws {@link ProtocolViolationException} unless {@code answer} has the structure that {@code query} requires. */
+    public static void checkAnswer(Schema schema, ComparisonQuery query, byte[] answer) {
+        ByteReader input = new ByteReader(answer);
+        try {
+            for (ComparisonQuery.Scope scope : query.scopes()) {
+                if (scope.splitBits() == ComparisonQuery.LIST_KEYS) {
+                    readKeys(schema.getTable(scope.table()), input);
+                    continue;
+                }
+                for (int index = 0; index < scope.buckets().length << scope.splitBits(); index++) {
+                    input.readInt(Integer.MAX_VALUE);
+                    input.readFixedLong();
+                }
+            }
+            DiscardedRows.readTrailer(input);
+        } catch (MalformedDataException e) {
+            throw new ProtocolViolationException("malformed answer to a comparison query: " + e.getMessage(), e);
+        }
     }
 
     public void answerQuery(ComparisonQuery query, PageConsumer pages) {

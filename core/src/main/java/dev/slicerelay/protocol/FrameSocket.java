@@ -20,6 +20,7 @@ public final class FrameSocket implements AutoCloseable {
     private final CountingSocket socket;
     private final InputStream input;
     private final OutputStream output;
+    private final int version;
     private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
 
     private @Nullable ByteBuffer body;
@@ -27,7 +28,8 @@ public final class FrameSocket implements AutoCloseable {
     private long silenceMillis;
     private @Nullable RateLimiter rateLimiter;
 
-    FrameSocket(CountingSocket socket, InputStream input, OutputStream output) {
+    FrameSocket(CountingSocket socket, InputStream input, OutputStream output, int version) {
+        this.version = version;
         this.socket = socket;
         this.input = input;
         this.output = output;
@@ -46,14 +48,14 @@ public final class FrameSocket implements AutoCloseable {
 
     /** Returns what the next connection should pass to {@link #offerChunk}, or null. No read may follow. */
     public @Nullable InterruptedChunk getInterruptedChunk() {
-        return body != null && body.position() >= MIN_PREFIX_BYTES && body.get(0) == MessageCodec.CHUNK_TYPE
+        return body != null && body.position() >= MIN_PREFIX_BYTES && body.get(0) == DeliveryFormats.CHUNK_TYPE
                 ? new InterruptedChunk(body)
                 : offeredChunk;
     }
 
     /** Several threads may call this, except for a chunk, which takes two writes. */
     public void writeMessage(Message message) throws IOException {
-        for (byte[] part : MessageCodec.encodeFrame(message)) {
+        for (byte[] part : MessageCodec.encodeFrame(message, version)) {
             writeBytes(part);
         }
     }
@@ -91,13 +93,13 @@ public final class FrameSocket implements AutoCloseable {
                 return null;
             }
             body = null;
-            Message message = MessageCodec.decodeMessage(bytes);
+            Message message = MessageCodec.decodeMessage(bytes, version);
             if (message instanceof Message.ChunkContinuation && offeredChunk != null) {
                 body = offeredChunk.getBody();
                 offeredChunk = null;
                 return pollMessage(timeoutMillis);
             }
-            if (endsOffer(message)) {
+            if (message instanceof Message.Commit) {
                 offeredChunk = null;
             }
             return message;
@@ -125,13 +127,6 @@ public final class FrameSocket implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    /** Returns whether {@code message} shows that the offered chunk is not needed, or that the relay knows no offers. */
-    private static boolean endsOffer(Message message) {
-        return message instanceof Message.Commit
-                || (message instanceof Message.Rejection rejection
-                        && rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR);
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // Both buffers come from ByteBuffer.allocate.

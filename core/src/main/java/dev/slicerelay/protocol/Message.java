@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * {@link Ack}. Comparisons, exception reports and heartbeats may be interleaved with a delivery.
  */
 public sealed interface Message {
-    /** The protocol version, which each opening message carries on the wire. */
-    int VERSION = 4;
+    /** The highest protocol version that this program speaks. Tagged fields and {@link Capability capabilities} need no new one. */
+    int VERSION = 5;
+
+    /** The lowest one, which is that of the previous release. */
+    int MIN_VERSION = Version4Adapter.VERSION;
 
     /**
      * Opens an office's session.
@@ -29,8 +32,6 @@ public sealed interface Message {
      * @param acceptedMicros the {@link Welcome#acceptedMicros} of the history that the office's position belongs to, or
      *     {@link #UNKNOWN_ACCEPTANCE}
      * @param relayId the {@link Welcome#relayId} of the only relay that may accept the session, or {@link #ANY_RELAY}
-     * @param acceptsComparedKeys whether the office knows {@link ComparedKeys} and {@link RemovalLimits}. On the wire it is
-     *     absent if false.
      */
     record Hello(
             String officeId,
@@ -43,7 +44,7 @@ public sealed interface Message {
             Availability availability,
             long acceptedMicros,
             long relayId,
-            boolean acceptsComparedKeys)
+            Peer peer)
             implements Message {
         public static final long ANY_RELAY = 0;
 
@@ -54,7 +55,7 @@ public sealed interface Message {
         public enum Availability {
             AVAILABLE,
             DATABASE_UNAVAILABLE,
-            /** The message had an older protocol version. */
+            /** The office is older than the previous release. */
             NEEDS_UPGRADE
         }
 
@@ -77,11 +78,12 @@ public sealed interface Message {
                     Availability.AVAILABLE,
                     UNKNOWN_ACCEPTANCE,
                     ANY_RELAY,
-                    false);
+                    Peer.LOCAL);
         }
 
         /** Creates the message of an office whose position and counts are unknown. */
-        public static Hello ofUnavailable(String officeId, byte[] secret, Availability availability, String error) {
+        public static Hello ofUnavailable(
+                String officeId, byte[] secret, Availability availability, String error, Peer peer) {
             return new Hello(
                     officeId,
                     secret,
@@ -93,7 +95,7 @@ public sealed interface Message {
                     availability,
                     UNKNOWN_ACCEPTANCE,
                     ANY_RELAY,
-                    false);
+                    peer);
         }
     }
 
@@ -122,10 +124,10 @@ public sealed interface Message {
      * @param acceptedMicros when an operator last accepted the relay's history, or 0
      * @param relayId identifies the relay's process
      */
-    record Welcome(@Nullable Schema schema, long acceptedMicros, long relayId) implements Message {
+    record Welcome(@Nullable Schema schema, long acceptedMicros, long relayId, Peer peer) implements Message {
         /** Creates the message of a relay without an id, whose history no operator has had to accept. */
         public Welcome(@Nullable Schema schema) {
-            this(schema, 0, Hello.ANY_RELAY);
+            this(schema, 0, Hello.ANY_RELAY, Peer.LOCAL);
         }
     }
 
@@ -135,7 +137,7 @@ public sealed interface Message {
      */
     record NewSchema(Schema schema) implements Message {}
 
-    /** Follows a schema in {@link Welcome} or {@link NewSchema}, if the office accepts it and the relay has compared a key. */
+    /** Follows a schema in {@link Welcome} or {@link NewSchema}, if the office has {@link Capability#COMPARED_KEYS} and the relay has compared a key. */
     record ComparedKeys(KeyComparisons comparisons) implements Message {}
 
     /** Precedes the closing of a connection by the relay. */

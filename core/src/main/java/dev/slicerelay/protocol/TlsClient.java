@@ -28,6 +28,12 @@ public final class TlsClient {
     /** Only the C2 compiler uses AES instructions. Without it ChaCha20 is over 3 times faster (journal/tls.md). */
     public static final String CIPHER_SUITE = "TLS_CHACHA20_POLY1305_SHA256";
 
+    /**
+     * The application protocol (ALPN) of a relay that negotiates versions. A relay of 0.3.0 selects none, so each connection learns in
+     * its handshake whether it must speak version 4, which rejects any other Hello.
+     */
+    public static final String APPLICATION_PROTOCOL = "slicerelay";
+
     /** The class of a native provider, which decrypts four times as fast. The launcher sets it for offices on Linux. */
     private static final @Nullable String PROVIDER_CLASS = System.getProperty("slicerelay.tlsProvider");
 
@@ -57,6 +63,7 @@ public final class TlsClient {
             throw new IllegalStateException("cannot initialize " + PROTOCOL, e);
         }
         parameters.setNamedGroups(new String[] {"x25519"});
+        parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
         parameters.setServerNames(List.of(new SNIHostName(getServerName(fingerprint))));
     }
 
@@ -108,7 +115,11 @@ public final class TlsClient {
                     (SSLSocket) context.getSocketFactory().createSocket(socket, relay.host(), relay.port(), true);
             tls.setSSLParameters(parameters);
             tls.startHandshake();
-            return new FrameSocket(socket, new BufferedInputStream(tls.getInputStream()), tls.getOutputStream());
+            int version = APPLICATION_PROTOCOL.equals(tls.getApplicationProtocol())
+                    ? Message.VERSION
+                    : Version4Adapter.VERSION;
+            return new FrameSocket(
+                    socket, new BufferedInputStream(tls.getInputStream()), tls.getOutputStream(), version);
         } catch (IOException | RuntimeException e) {
             socket.close();
             throw e;

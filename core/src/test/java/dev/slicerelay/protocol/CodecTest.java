@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -134,29 +135,20 @@ class CodecTest {
     }
 
     private static List<Message> generateMessages(Random random) {
-        Position position = new Position(generateLong(random), generateLong(random), generateLong(random));
-        OfficeReport report = new OfficeReport(
-                position,
-                generateLong(random),
-                2,
-                3,
-                4,
-                List.of(0L, 1L << 33),
-                random.nextBoolean(),
-                "disk full",
-                List.of(new Warning(Warning.Kind.NUMERIC_BLOB, "text")));
-        ExceptionEntry entry = new ExceptionEntry(
-                "price",
-                List.of("1", "é"),
-                ExceptionEntry.State.HELD,
-                "reason",
-                "product(1)",
-                ExceptionEntry.Effect.OUTDATED);
+        return Stream.of(
+                        generateConnectionMessages(random),
+                        generateDeliveryMessages(random),
+                        generateReportMessages(random))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<Message> generateConnectionMessages(Random random) {
         return List.of(
                 new Message.Hello(
                         "Zürich 1",
                         generateBytes(random),
-                        report,
+                        generateReport(random),
                         generateLong(random),
                         generateLong(random),
                         7,
@@ -164,15 +156,22 @@ class CodecTest {
                         Message.Hello.Availability.DATABASE_UNAVAILABLE,
                         generateLong(random),
                         generateLong(random),
-                        report.auditRequested()),
+                        Peer.LOCAL),
                 new Message.Probe(random.nextInt(60_000), random.nextLong(Long.MAX_VALUE)),
                 new Message.AdminRequest(generateBytes(random), "{}"),
                 new Message.AdminResponse("[1]", random.nextBoolean()),
                 new Message.Welcome(null),
-                new Message.NewSchema(generateSchema(random)),
-                new Message.Welcome(generateSchema(random), random.nextLong(Long.MAX_VALUE), generateLong(random)),
+                new Message.Welcome(
+                        generateSchema(random), random.nextLong(Long.MAX_VALUE), generateLong(random), Peer.LOCAL),
                 new Message.Rejection(Message.Rejection.Reason.FOREIGN_HISTORY, "detail"),
                 new Message.Heartbeat(random.nextBoolean()),
+                new Message.NewToken("token"));
+    }
+
+    private static List<Message> generateDeliveryMessages(Random random) {
+        Position position = generatePosition(random);
+        return List.of(
+                new Message.NewSchema(generateSchema(random)),
                 new Message.FreshnessCheck(generateLong(random)),
                 new Message.Begin(position, generateLong(random), Integer.MAX_VALUE, generateLong(random)),
                 new Message.Chunk(3, Operation.UPDATE, BitSet.valueOf(generateBytes(random)), 5, generateBytes(random)),
@@ -183,15 +182,42 @@ class CodecTest {
                 new Message.RemovalLimits(List.of(new TableLimit(3, 12.5), new TableLimit(0, 0))),
                 new Message.RemovalRefused(3, 80, 100),
                 new Message.Commit(position),
-                new Message.Commit(position, true),
-                new Message.Ack(report),
-                new Message.Status(report),
+                new Message.Commit(position, true));
+    }
+
+    private static List<Message> generateReportMessages(Random random) {
+        ExceptionEntry entry = new ExceptionEntry(
+                "price",
+                List.of("1", "é"),
+                ExceptionEntry.State.HELD,
+                "reason",
+                "product(1)",
+                ExceptionEntry.Effect.OUTDATED);
+        return List.of(
+                new Message.Ack(generateReport(random)),
+                new Message.Status(generateReport(random)),
                 new Message.ExceptionPage(true, false, List.of(entry, entry)),
                 new Message.RetryParked(),
-                new Message.NewToken("token"),
                 new Message.ComparisonRequest(generateLong(random), generateQuery(random)),
                 new Message.ComparisonPage(generateLong(random), generateBytes(random), random.nextBoolean()),
                 new Message.EndComparison(generateLong(random)));
+    }
+
+    private static Position generatePosition(Random random) {
+        return new Position(generateLong(random), generateLong(random), generateLong(random));
+    }
+
+    private static OfficeReport generateReport(Random random) {
+        return new OfficeReport(
+                generatePosition(random),
+                generateLong(random),
+                2,
+                3,
+                4,
+                List.of(0L, 1L << 33),
+                random.nextBoolean(),
+                "disk full",
+                List.of(new Warning(Warning.Kind.NUMERIC_BLOB, "text")));
     }
 
     private static ComparisonQuery generateQuery(Random random) {

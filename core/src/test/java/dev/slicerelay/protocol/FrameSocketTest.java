@@ -19,7 +19,8 @@ class FrameSocketTest {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 CountingSocket client = connectSocket(server);
                 Socket peer = server.accept();
-                FrameSocket frames = new FrameSocket(client, client.getInputStream(), client.getOutputStream())) {
+                FrameSocket frames =
+                        new FrameSocket(client, client.getInputStream(), client.getOutputStream(), Message.VERSION)) {
             for (int offset = 0; offset < frame.length; offset++) {
                 peer.getOutputStream().write(frame, 0, offset);
                 assertThat(frames.pollMessage(5)).isNull();
@@ -53,7 +54,7 @@ class FrameSocketTest {
                     return -1;
                 }
             };
-            try (FrameSocket frames = new FrameSocket(client, records, client.getOutputStream())) {
+            try (FrameSocket frames = new FrameSocket(client, records, client.getOutputStream(), Message.VERSION)) {
                 for (int poll = 0; poll < 3; poll++) {
                     peer.getOutputStream().write(new byte[100]);
                     assertThat(frames.pollMessage(20)).isNull();

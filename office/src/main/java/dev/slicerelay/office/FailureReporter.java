@@ -4,6 +4,7 @@ import dev.slicerelay.office.RelayDialer.RelayConnection;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Peer;
 import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -23,7 +24,8 @@ final class FailureReporter {
                     token.officeId(),
                     token.getSecretBytes(),
                     Message.Hello.Availability.DATABASE_UNAVAILABLE,
-                    ExceptionReporter.truncateText(String.valueOf(failure.getMessage()))));
+                    ExceptionReporter.truncateText(String.valueOf(failure.getMessage())),
+                    Peer.LOCAL));
             // The relay drops the message if the connection closes before the token is checked.
             var _ = socket.readMessage(ANSWER_TIMEOUT_MILLIS);
         } catch (IOException e) {

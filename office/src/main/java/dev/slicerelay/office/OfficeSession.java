@@ -14,6 +14,7 @@ import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.RemovalRefusedException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.Peer;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.protocol.Token;
 import java.time.Instant;
@@ -67,9 +68,6 @@ public final class OfficeSession implements AutoCloseable {
 
     /** See {@link Message.Hello#acceptedMicros}. It rises only with a commit, which moves the position to that history. */
     private long positionAcceptedMicros = Message.Hello.UNKNOWN_ACCEPTANCE;
-
-    /** Whether a relay has been unable to parse Hello since the last Welcome. One of 0.2.0 does not know its last field. */
-    private boolean isHelloRejected;
 
     /** The comparison executor writes it too. */
     private volatile String error = "";
@@ -137,14 +135,12 @@ public final class OfficeSession implements AutoCloseable {
                 Message.Hello.Availability.AVAILABLE,
                 positionAcceptedMicros,
                 relayId,
-                !isHelloRejected));
+                Peer.LOCAL));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
     public void onMessage(Message message) {
         if (message instanceof Message.Rejection rejection) {
-            isHelloRejected |= connection instanceof AwaitingWelcome
-                    && rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR;
             throw new RejectedException(rejection);
         }
         try {
@@ -293,7 +289,6 @@ public final class OfficeSession implements AutoCloseable {
             throw new MalformedDataException("the relay sent no schema to an office that has none");
         }
         nextFreshnessCheckMillis = getNowMillis();
-        isHelloRejected = false;
         database.setKeyComparisons(KeyComparisons.NONE);
         relayAcceptedMicros = welcome.acceptedMicros();
         positionAcceptedMicros = Math.min(positionAcceptedMicros, relayAcceptedMicros);

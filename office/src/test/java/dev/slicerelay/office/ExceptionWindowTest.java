@@ -65,7 +65,7 @@ class ExceptionWindowTest implements RelayLink, OfficeSession.Listener {
                 this)) {
             session.onConnected(this, "A", new byte[32], 0);
             session.checkFreshnessIfDue();
-            session.onMessage(new Message.Welcome(new Schema(1, List.of(), List.of()), 0, 0));
+            session.onMessage(new Message.Welcome(new Schema(1, List.of(), List.of())));
             for (long nextDeliveryMillis = 0; nowMillis < durationMillis; nowMillis += session.runTimers()) {
                 session.checkFreshnessIfDue();
                 while (!arrivals.isEmpty() && arrivals.element().millis() <= nowMillis) {

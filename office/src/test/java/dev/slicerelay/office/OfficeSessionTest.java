@@ -104,17 +104,6 @@ class OfficeSessionTest {
     }
 
     @Test
-    void omitsTheLastFieldOfHelloAfterARelayHasRefusedIt() {
-        session.onConnected(recorder, "1", new byte[Token.SECRET_BYTES], Message.Hello.ANY_RELAY);
-        assertThatThrownBy(() -> receiveMessages(
-                        new Message.Rejection(Message.Rejection.Reason.PROTOCOL_ERROR, "trailing bytes")))
-                .isInstanceOf(RejectedException.class);
-
-        assertThat(reconnectSession().acceptsComparedKeys()).isFalse();
-        assertThat(reconnectSession().acceptsComparedKeys()).isTrue();
-    }
-
-    @Test
     void reportsDeliveryWhoseCommitResponseWasLost() {
         reconnectSession();
         database.failure = new OfficeDatabaseException("the connection was reset");

@@ -37,7 +37,7 @@ final class NodeWarnings {
         if (!office.hasToken()) {
             return List.of();
         }
-        return office.report().protocolVersion() < Message.VERSION
+        return office.report().protocolVersion() < Message.MIN_VERSION
                 ? List.of(NEEDS_UPGRADE)
                 : office.report().warnings();
     }

@@ -1,9 +1,9 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.ProtocolViolationException;
 import org.jspecify.annotations.Nullable;
 
 /** The relay's side of one comparison: sends a query and collects the pages of its answer. Owned by the link's thread. */
@@ -31,7 +31,7 @@ final class ComparisonExchange {
             return null;
         }
         if (answer == null || answer.size() > MAX_ANSWER_BYTES) {
-            throw new MalformedDataException(
+            throw new ProtocolViolationException(
                     "comparison page without a query, or beyond " + MAX_ANSWER_BYTES + " bytes");
         }
         answer.writeRaw(page.data(), 0, page.data().length);

@@ -3,6 +3,7 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Peer;
 import dev.slicerelay.protocol.SchemaCodec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,17 +41,17 @@ public final class ComparisonSession implements Link.Listener, AutoCloseable {
         link.execute(() -> {
             // The office's own value leaves its history unchanged. It adds 1 when it searches for a later history.
             long acceptedMicros = Math.min(hello.acceptedMicros(), Message.Hello.UNKNOWN_ACCEPTANCE - 1);
-            link.send(new Message.Welcome(isExpected ? expected : null, acceptedMicros, Message.Hello.ANY_RELAY));
+            link.send(new Message.Welcome(
+                    isExpected ? expected : null,
+                    acceptedMicros,
+                    Message.Hello.ANY_RELAY,
+                    Peer.LOCAL.negotiateWith(hello.peer())));
             sendHeartbeats();
         });
         if (isExpected) {
             return expected;
         }
-        byte[] encoded = requestAnswer(new ComparisonQuery(List.of(), false));
-        if (encoded.length == 0) {
-            throw new IllegalStateException("office " + hello.officeId() + " cannot report its schema; upgrade it");
-        }
-        return SchemaCodec.decodeSchema(encoded);
+        return SchemaCodec.decodeSchema(requestAnswer(new ComparisonQuery(List.of(), false)));
     }
 
     /** Blocks until the office has answered, and throws {@link IllegalStateException} if it does not. */

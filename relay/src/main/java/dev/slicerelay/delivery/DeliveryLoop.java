@@ -15,10 +15,11 @@ import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RecentChanges;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.ProtocolViolationException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -162,8 +163,7 @@ final class DeliveryLoop {
         slot = officeSlot;
         omissionStartNanos = runtime.getNanos() + (hello.report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
         positionUsable = isPositionUsable;
-        gateMessages.setAcceptsLimits(hello.acceptsComparedKeys());
-        keySender.setAccepted(hello.acceptsComparedKeys());
+        keySender.setAccepted(hello.peer().hasCapability(Capability.COMPARED_KEYS));
         keySender.sendChanges(link, schema, ledger.getKeyComparisons());
         awaitWork(inheritedWork, true, work -> {
             if (!planner.canResume(work, hello) || !gate.admitWork(work)) {
@@ -274,7 +274,7 @@ final class DeliveryLoop {
     void onAck(OfficeReport report) {
         if (!(state instanceof AwaitingAck(Transfer transfer))
                 || !report.position().equals(committedPosition)) {
-            throw new MalformedDataException(
+            throw new ProtocolViolationException(
                     "unexpected acknowledgement of horizon " + report.position().horizon());
         }
         if (transfer.getSentRowCount() > 0) {

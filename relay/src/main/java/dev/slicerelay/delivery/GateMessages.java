@@ -1,7 +1,7 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.ProtocolViolationException;
 import dev.slicerelay.protocol.TableLimit;
 import java.util.List;
 
@@ -9,20 +9,15 @@ import java.util.List;
 final class GateMessages {
     private final DeliveryGate gate;
     private final Link link;
-    private boolean acceptsLimits;
 
     GateMessages(DeliveryGate gate, Link link) {
         this.gate = gate;
         this.link = link;
     }
 
-    void setAcceptsLimits(boolean value) {
-        acceptsLimits = value;
-    }
-
     void sendLimits() {
         List<TableLimit> limits = gate.pollOfficeLimits();
-        if (acceptsLimits && !limits.isEmpty()) {
+        if (!limits.isEmpty()) {
             link.send(new Message.RemovalLimits(limits));
         }
     }
@@ -30,7 +25,7 @@ final class GateMessages {
     void onRemovalRefused(DeliveryState state, Message.RemovalRefused refusal) {
         if (!(state instanceof DeliveryState.AwaitingAck(Transfer transfer))
                 || refusal.table() >= transfer.getLedger().getSchema().tables().size()) {
-            throw new MalformedDataException("unexpected " + refusal);
+            throw new ProtocolViolationException("unexpected " + refusal);
         }
         String tableName =
                 transfer.getLedger().getSchema().getTable(refusal.table()).getDisplayName();

@@ -6,11 +6,12 @@ import dev.slicerelay.delivery.SessionState.Closed;
 import dev.slicerelay.delivery.SessionState.Released;
 import dev.slicerelay.delivery.SessionState.Serving;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.Peer;
+import dev.slicerelay.protocol.ProtocolViolationException;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -197,7 +198,7 @@ final class Session implements Link.Listener {
                 });
             }
             default ->
-                throw new MalformedDataException(
+                throw new ProtocolViolationException(
                         "unexpected message " + message.getClass().getSimpleName());
         }
     }
@@ -240,7 +241,8 @@ final class Session implements Link.Listener {
         link.send(new Message.Welcome(
                 schema.needsMigration() ? ledger.getSchema() : null,
                 confirmation.history().acceptedMicros(),
-                relayId));
+                relayId,
+                Peer.LOCAL.negotiateWith(hello.peer())));
         link.flush();
         DeliveryLoop loop =
                 loopFactory.createLoop(link, executor, ledger, schema, hello.officeId(), grant, () -> report);
@@ -302,8 +304,8 @@ final class Session implements Link.Listener {
             // Between its attempts, the office would otherwise count as stopped.
             report = report.withError("its relay could not prepare a delivery; the relay's log has the cause");
         }
-        if (failure instanceof MalformedDataException) {
-            rejectOffice(Rejection.Reason.PROTOCOL_ERROR, "the relay could not decode its input");
+        if (failure instanceof ProtocolViolationException) {
+            rejectOffice(Rejection.Reason.PROTOCOL_ERROR, "the office violated the protocol: " + failure.getMessage());
         } else {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay could not prepare a delivery");
         }

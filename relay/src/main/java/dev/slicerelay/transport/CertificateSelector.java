@@ -45,6 +45,9 @@ final class CertificateSelector {
             @Override
             protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
                 SslHandler handler = context.newHandler(allocator, handshakeExecutor);
+                handler.engine()
+                        .setHandshakeApplicationProtocolSelector((_, offered) ->
+                                offered.contains(TlsClient.APPLICATION_PROTOCOL) ? TlsClient.APPLICATION_PROTOCOL : "");
                 handler.setHandshakeTimeoutMillis(NO_HANDSHAKE_TIMEOUT);
                 channel.pipeline().addLast(new CloseTimeoutHandler());
                 return handler;

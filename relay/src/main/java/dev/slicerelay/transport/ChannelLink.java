@@ -12,13 +12,15 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports failures through the pipeline.
 final class ChannelLink implements Link {
     private final Channel channel;
+    private final FrameDecoder decoder;
     private final OutboundQueue outbound;
     private long readCount;
     private volatile int chunkPrefixBytes;
     private boolean closed;
 
-    ChannelLink(Channel channel, PayloadFiles payloadFiles) {
+    ChannelLink(Channel channel, FrameDecoder decoder, PayloadFiles payloadFiles) {
         this.channel = channel;
+        this.decoder = decoder;
         outbound = new OutboundQueue(channel, payloadFiles);
         // It precedes the TLS handler, which passes on only whole records.
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
@@ -33,7 +35,7 @@ final class ChannelLink implements Link {
     @Override
     public void send(Message message) {
         if (isOpen()) {
-            outbound.addMessage(message);
+            outbound.addMessage(message, decoder.getVersion());
         }
     }
 

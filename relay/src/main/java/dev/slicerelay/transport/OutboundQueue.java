@@ -41,15 +41,15 @@ final class OutboundQueue {
     }
 
     /** Queues the whole frame of {@code message}, or nothing if it throws. */
-    void addMessage(Message message) {
-        List<byte[]> frame = MessageCodec.encodeFrame(message);
+    void addMessage(Message message, int version) {
+        List<byte[]> frame = MessageCodec.encodeFrame(message, version);
         byte[] payload = frame.getLast();
         int offset = message instanceof Message.Chunk ? countReceivedBytes(frame.getFirst(), payload) : 0;
         Part lastPart = message instanceof Message.Chunk && payload.length > MAX_HEAP_BYTES
                 ? new FilePart(payloadFiles.openFile(payload), offset)
                 : new HeapPart(payload, offset);
         List<byte[]> headers = offset > 0
-                ? MessageCodec.encodeFrame(new Message.ChunkContinuation())
+                ? MessageCodec.encodeFrame(new Message.ChunkContinuation(), version)
                 : frame.subList(0, frame.size() - 1);
         headers.forEach(header -> parts.add(new HeapPart(header, 0)));
         parts.add(lastPart);

@@ -78,13 +78,14 @@ public final class RelayServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         connections.add(channel);
                         pending.addConnection(channel);
+                        FrameDecoder decoder = new FrameDecoder();
                         channel.pipeline()
                                 .addLast(
                                         certificates.createHandler(channel),
-                                        new FrameDecoder(),
+                                        decoder,
                                         new ConnectionHandler(
                                                 channel,
-                                                new ChannelLink(channel, payloadFiles),
+                                                new ChannelLink(channel, decoder, payloadFiles),
                                                 authenticator,
                                                 sessions,
                                                 admin,

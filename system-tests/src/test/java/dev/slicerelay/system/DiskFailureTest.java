@@ -75,7 +75,7 @@ class DiskFailureTest {
 
     @Test
     void relayRebuildsDamagedImagesWhileSourceIsIdle() {
-        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK + "|MalformedDataException|could not decode its input");
+        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK + "|MalformedDataException|could not prepare a delivery");
         for (Path file : listImageFiles()) {
             try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
                 content.write(new byte[(int) Math.min(content.length(), FILE_SIZE_LIMIT)]);
@@ -95,7 +95,7 @@ class DiskFailureTest {
     void relayRebuildsOrExitsWhenMappedFilesAreTruncated() {
         fixture.allowWarningFromNow(
                 FaultWarnings.DAMAGED_RELAY_DISK
-                        + "|InternalError|MalformedDataException|could not decode its input|is missing or shorter than",
+                        + "|InternalError|MalformedDataException|could not prepare a delivery|is missing or shorter than",
                 relay);
         listImageFiles().forEach(file -> FileTrees.writeText(file, ""));
         fixture.commitSql("UPDATE customer SET name = name || '+'");

@@ -34,7 +34,7 @@ class MalformedComparisonAnswerTest {
     void relayAcceptsOrRejectsEachAnswerAndServesOtherOffices() throws IOException {
         LocalCluster cluster = fixture.getCluster();
         DocumentSchema.installSchema(fixture);
-        fixture.allowWarning("office 2: .*MalformedDataException");
+        fixture.allowWarning("office 2: .*ProtocolViolationException");
         Endpoint relay = Endpoint.parse(cluster.startRelay().getAddress());
         cluster.startOffice("1", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();

@@ -3,7 +3,6 @@ package dev.slicerelay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.protocol.Message;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
@@ -54,9 +53,10 @@ class UpgradeTest {
             """;
 
     @ParameterizedTest
-    @CsvSource({"0a2237c, 3", "6ec41ea4, 4"})
+    // The reports of 0.2.0 and 0.3.0 are equal, so office 3, which is offline, is only known to be too old for 0.1.0.
+    @CsvSource({"0a2237c, '1, 2, 3'", "6ec41ea4, '1, 2'", "e9e46175, ''"})
     void keepsRowsExceptionsLocalValuesTokensAndTheUnreadJournal(
-            String commit, int protocolVersion, @TempDir Path directory) throws IOException {
+            String commit, String refusedIds, @TempDir Path directory) throws IOException {
         Path current = Launcher.fromSystemProperty().script();
         Path script = Files.createSymbolicLink(directory.resolve("slicerelay"), buildRelease(commit));
         Database source = PostgresServer.getShared().createDatabase();
@@ -83,10 +83,10 @@ class UpgradeTest {
             migrateSource(cluster);
             source.execute("UPDATE account SET balance = 9.50 WHERE id < 3");
             cluster.getRelays().forEach(NodeProcess::start);
-            if (protocolVersion == Message.VERSION) {
+            if (refusedIds.isEmpty()) {
                 cluster.waitForOffices(offices.subList(0, 2));
             } else {
-                awaitRefusal(cluster);
+                awaitRefusal(cluster, refusedIds);
             }
             assertThat(cluster.findUnexpectedExits()).isEmpty();
             offices.forEach(NodeProcess::restart);
@@ -130,7 +130,7 @@ class UpgradeTest {
         }
     }
 
-    private static void awaitRefusal(LocalCluster cluster) {
+    private static void awaitRefusal(LocalCluster cluster, String refusedIds) {
         List<OfficeProcess> offices = cluster.getOffices();
         Awaitility.await()
                 .atMost(ClusterFixture.TIMEOUT)
@@ -142,7 +142,7 @@ class UpgradeTest {
                 .untilAsserted(() -> assertThat(cluster.runCommand("status").requireSuccess())
                         .contains(
                                 "2 needs upgrade",
-                                "Offices 1, 2, 3: The office program that last connected is too old"));
+                                "Offices " + refusedIds + ": The office program that last connected is too old"));
     }
 
     private static void migrateSource(LocalCluster cluster) {

@@ -3,9 +3,11 @@ package dev.slicerelay.ledger.compare;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.ComparisonQuery.Scope;
+import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.protocol.DiscardedRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 public final class Comparison implements AutoCloseable {
     static final int MAX_ANSWER_ENTRY_COUNT = 1 << 19;
 
+    private final Schema schema;
     private final SpillBuffer storage;
     private final List<TableComparison> tables;
     private final Deque<TableComparison.PendingScope> pending = new ArrayDeque<>();
@@ -30,7 +33,8 @@ public final class Comparison implements AutoCloseable {
     public Comparison(SliceHasher hasher, ComparisonQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
         this.storage = storage;
         query = firstQuery;
-        tables = IntStream.range(0, hasher.getView().getSchema().tables().size())
+        schema = hasher.getView().getSchema();
+        tables = IntStream.range(0, schema.tables().size())
                 .mapToObj(table -> new TableComparison(hasher, table, sink, storage))
                 .toList();
     }
@@ -65,10 +69,16 @@ public final class Comparison implements AutoCloseable {
     /** Processes the concatenated pages of the answer to {@link #getQuery}. */
     public void processAnswer(byte[] answer) {
         ByteReader input = new ByteReader(answer);
-        for (Scope scope : query.scopes()) {
-            pending.addAll(tables.get(scope.table()).processAnswer(scope, input));
+        try {
+            for (Scope scope : query.scopes()) {
+                pending.addAll(tables.get(scope.table()).processAnswer(scope, input));
+            }
+            discardedRows = DiscardedRows.readTrailer(input);
+        } catch (MalformedDataException e) {
+            // The cause is either the answer or a damaged store.
+            ComparisonScanner.checkAnswer(schema, query, answer);
+            throw e;
         }
-        discardedRows = DiscardedRows.readTrailer(input);
         List<Scope> scopes = new ArrayList<>();
         for (long entryCount = 0; entryCount < MAX_ANSWER_ENTRY_COUNT && !pending.isEmpty(); ) {
             TableComparison.PendingScope next = pending.removeLast();

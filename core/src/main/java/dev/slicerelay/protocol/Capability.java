@@ -1,0 +1,10 @@
+package dev.slicerelay.protocol;
+
+/**
+ * An optional behaviour of a node. A sender uses it only if the {@link Peer} at the other end of the connection has it. The wire has
+ * the constant's name, which must never change, and a receiver ignores the names that it does not know.
+ */
+public enum Capability {
+    /** The office uses {@link Message.ComparedKeys}. */
+    COMPARED_KEYS
+}

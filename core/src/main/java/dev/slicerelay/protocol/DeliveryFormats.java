@@ -1,0 +1,100 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.protocol.Message.Begin;
+import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.Message.ChunkContinuation;
+import dev.slicerelay.protocol.Message.ChunkPrefix;
+import dev.slicerelay.protocol.Message.Commit;
+import dev.slicerelay.protocol.Message.ComparedKeys;
+import dev.slicerelay.protocol.Message.FreshnessCheck;
+import dev.slicerelay.protocol.Message.NewSchema;
+import dev.slicerelay.protocol.Message.RemovalLimits;
+import dev.slicerelay.protocol.Message.RemovalRefused;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** The formats of the messages that make up deliveries. */
+final class DeliveryFormats {
+    static final int CHUNK_TYPE = 9;
+
+    static final List<MessageFormat<?>> FORMATS = List.of(
+            new MessageFormat<>(
+                    8,
+                    Begin.class,
+                    (m, output) ->
+                            output.writeFields(m.from(), m.transferId(), m.firstChunkIndex(), m.expectedRowCount()),
+                    input -> new Begin(input.readPosition(), input.readLong(), input.readInt(), input.readLong())),
+            new MessageFormat<>(CHUNK_TYPE, Chunk.class, DeliveryFormats::writeChunk, DeliveryFormats::readChunk),
+            new MessageFormat<>(
+                    10,
+                    Commit.class,
+                    (m, output) -> output.writeFields(m.to(), m.officeAbsent()),
+                    input -> new Commit(input.readPosition(), input.readBoolean())),
+            new MessageFormat<>(
+                    19,
+                    NewSchema.class,
+                    (m, output) -> output.writeFields(SchemaCodec.encodeSchema(m.schema())),
+                    input -> new NewSchema(SchemaCodec.decodeSchema(input.readBytes()))),
+            new MessageFormat<>(
+                    20,
+                    FreshnessCheck.class,
+                    (m, output) -> output.writeFields(m.sentMillis()),
+                    input -> new FreshnessCheck(input.readLong())),
+            new MessageFormat<>(
+                    21,
+                    ChunkPrefix.class,
+                    (m, output) -> output.writeFields(m.frameLength(), m.byteCount(), m.digest()),
+                    input -> new ChunkPrefix(input.readInt(), input.readInt(), input.readString())),
+            new MessageFormat<>(22, ChunkContinuation.class, (_, _) -> {}, _ -> new ChunkContinuation()),
+            new MessageFormat<>(
+                    23,
+                    ComparedKeys.class,
+                    (m, output) -> m.comparisons().writeEntries(output.getOutput()),
+                    input -> new ComparedKeys(KeyComparisons.readEntries(input.getInput()))),
+            new MessageFormat<>(
+                    24,
+                    RemovalLimits.class,
+                    (m, output) -> output.writeRecords(m.limits(), DeliveryFormats::writeLimit),
+                    input -> new RemovalLimits(input.readRecords(DeliveryFormats::readLimit))),
+            new MessageFormat<>(
+                    25,
+                    RemovalRefused.class,
+                    (m, output) -> output.writeFields(m.table(), m.removedCount(), m.rowCount()),
+                    input -> new RemovalRefused(input.readInt(), input.readLong(), input.readLong())));
+
+    private DeliveryFormats() {}
+
+    /** Writes the fields of {@code chunk} up to its payload's length. A chunk has no tagged field, so its payload ends the frame. */
+    static void writeChunkHeader(Chunk chunk, FieldWriter output) {
+        output.writeFields(chunk.table())
+                .writeEnum(EnumCodes.OPERATION, chunk.operation())
+                .writeFields(
+                        Optional.ofNullable(chunk.changedColumns()).map(BitSet::toByteArray),
+                        chunk.rowCount(),
+                        chunk.payload().length);
+    }
+
+    private static void writeChunk(Chunk chunk, FieldWriter output) {
+        writeChunkHeader(chunk, output);
+        output.getOutput().writeRaw(chunk.payload(), 0, chunk.payload().length);
+    }
+
+    private static Chunk readChunk(FieldReader input) {
+        return new Chunk(
+                input.readInt(),
+                input.readEnum(EnumCodes.OPERATION),
+                input.readBoolean() ? BitSet.valueOf(input.readBytes()) : null,
+                input.getInput().readInt(ChunkCodec.MAX_ROW_COUNT),
+                input.readBytes());
+    }
+
+    private static void writeLimit(TableLimit limit, FieldWriter output) {
+        output.writeFields(limit.table(), Double.doubleToRawLongBits(limit.maxPercent()));
+    }
+
+    private static TableLimit readLimit(FieldReader input) {
+        return new TableLimit(input.readInt(), Double.longBitsToDouble(input.readLong()));
+    }
+}
