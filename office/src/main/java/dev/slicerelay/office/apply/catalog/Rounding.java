@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Detects a conversion that alters a number, or drops part of a date, time or interval. Another spelling of the same value is no rounding. */
+/** Detects a conversion that alters a number or gives it a unit, or drops part of a date, time or interval. Another spelling of the same value is no rounding. */
 public final class Rounding {
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,6})?");
     private static final Pattern TEMPORAL =
@@ -24,7 +24,7 @@ public final class Rounding {
     public static boolean mayRound(Column from, Column to) {
         return switch (to.kind()) {
             case INTEGER -> from.kind() != ValueKind.INTEGER && from.kind() != ValueKind.BOOLEAN;
-            case TEXT -> to.sqlType().endsWith("[]") || to.sqlType().matches("(numeric|interval).*");
+            case TEXT -> !to.sqlType().matches("text|character varying(\\(\\d+\\))?");
             case PADDED_TEXT, BYTES -> false;
             default -> true;
         };
@@ -54,8 +54,11 @@ public final class Rounding {
             case "f", "false" -> "0";
             default -> converted;
         };
-        if (NUMBER.matcher(original).matches() && NUMBER.matcher(number).matches()) {
-            return new BigDecimal(original).compareTo(new BigDecimal(number)) != 0;
+        if (NUMBER.matcher(original).matches()) {
+            // A cast chooses a unit for a number that becomes a date or an interval.
+            return NUMBER.matcher(number).matches()
+                    ? new BigDecimal(original).compareTo(new BigDecimal(number)) != 0
+                    : !original.equals(converted);
         }
         if (TEMPORAL.matcher(original).matches() && TEMPORAL.matcher(converted).matches()) {
             return !normalizeTemporal(original).equals(normalizeTemporal(converted));

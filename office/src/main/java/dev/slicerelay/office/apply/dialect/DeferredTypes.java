@@ -41,11 +41,6 @@ public interface DeferredTypes {
         return false;
     }
 
-    /** Returns whether a column can keep the values of {@code localType} that {@code to} rounds, and still behave as {@code to} in queries. */
-    default boolean canKeepPrecision(String localType, Column to) {
-        return true;
-    }
-
     /** Returns whether both ends of a foreign key can hold values of their previous type. */
     default boolean canRestoreReferences() {
         return true;

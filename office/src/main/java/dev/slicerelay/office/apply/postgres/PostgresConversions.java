@@ -44,11 +44,6 @@ final class PostgresConversions {
         return isNumber(first) && isNumber(second) ? "numeric" : "text";
     }
 
-    /** Returns whether the common type is {@code newType} without its precision, so that queries have the same results. */
-    static boolean widensOnlyPrecision(String oldType, String newType) {
-        return selectCommonType(oldType, newType).equals(removePrecision(newType));
-    }
-
     private static String removePrecision(String type) {
         return type.replaceFirst("\\([-\\d,]+\\)", "").replaceFirst("^interval[ a-z]+", "interval");
     }

@@ -135,11 +135,6 @@ final class PostgresDeferredTypes implements DeferredTypes {
     }
 
     @Override
-    public boolean canKeepPrecision(String localType, Column to) {
-        return PostgresConversions.widensOnlyPrecision(localType, to.sqlType());
-    }
-
-    @Override
     public boolean canRestoreReferences() {
         return false;
     }

@@ -209,9 +209,7 @@ final class PostgresUserTypes implements UserTypes {
             PostgresConversions conversions = new PostgresConversions(dialect);
             String rowSource = dialect.readRowSource(marked.table());
             if (conversions.canConvert(rowSource, marked.column().name(), type)
-                    && !(PostgresConversions.widensOnlyPrecision(marked.localType(), type)
-                            && conversions.roundsValue(
-                                    rowSource, marked.column().name(), type))) {
+                    && !conversions.roundsValue(rowSource, marked.column().name(), type)) {
                 finalTargets.add(marked.createTarget(type));
                 continue;
             }

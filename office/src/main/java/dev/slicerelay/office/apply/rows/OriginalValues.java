@@ -10,7 +10,6 @@ import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.Rounding;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
-import dev.slicerelay.office.apply.dialect.DeferredTypes;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -32,7 +31,6 @@ public final class OriginalValues {
     private final int columnIndex;
     private final String sqlName;
     private final List<Long> alteredIds = new ArrayList<>();
-    private String originalType = "";
 
     public OriginalValues(Dialect dialect, int tableIndex, int columnIndex) {
         this.dialect = dialect;
@@ -43,7 +41,6 @@ public final class OriginalValues {
 
     /** Precedes all changes of {@code table}. {@code keyExpressions} compute the key that a row has after them. */
     public void saveValues(LocalTable table, Column column, List<String> keyExpressions) throws SQLException {
-        originalType = table.getColumn(column.name()).type();
         String name = SqlText.quoteName(column.name());
         String output = dialect.getRowStatements().getCodec().formatOutput(column, name);
         String value = output.equals(name)
@@ -66,10 +63,6 @@ public final class OriginalValues {
             return;
         }
         BoundTable table = schema.getTable(tableIndex);
-        Column column = table.getTable().columns().get(columnIndex);
-        DeferredTypes deferredTypes = dialect.getUserTypes().getDeferredTypes();
-        boolean keepsPrecision = deferredTypes.canKeepPrecision(originalType, column)
-                || deferredTypes.needsWiderType(table.getTable(), column);
         ValueCodec codec = dialect.getRowStatements().getCodec();
         List<Integer> key = table.getTable().keyColumns();
         RowDecoder keyDecoder = codec.createDecoder(schema.getSchema(), tableIndex, key);
@@ -87,8 +80,7 @@ public final class OriginalValues {
             }
             RowDecoder.ValueSource values = codec.createValueSource(result);
             Object converted = values.getValue(key.size());
-            if ((converted == null
-                            || (keepsPrecision && Rounding.isRounded(values.getValue(key.size() + 1), converted)))
+            if ((converted == null || Rounding.isRounded(values.getValue(key.size() + 1), converted))
                     && !deliversValue(table, change, valueDecoder.decodeValues(_ -> converted))) {
                 alteredIds.add(result.getLong(key.size() + 3));
             }

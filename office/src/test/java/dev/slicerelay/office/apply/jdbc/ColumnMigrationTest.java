@@ -40,9 +40,6 @@ class ColumnMigrationTest extends OfficeTestBase {
     /** The indexes of the {@link #CONVERSIONS} that only a delivered value can confirm. */
     private static final List<Integer> ROUNDING_CONVERSIONS = List.of(0, 3, 10, 15, 16);
 
-    /** Those that only lower a precision. PostgreSQL applies the others to every row, as {@link OutdatedValueTest} shows. */
-    private static final List<Integer> PRECISION_CONVERSIONS = List.of(3);
-
     @Test
     void convertsValuesOfParkedHeldAndRetainedRows() throws SQLException {
         String prefix = "item: id integer; parent_id integer > item.id";
@@ -65,7 +62,7 @@ class ColumnMigrationTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT * FROM item WHERE id < 3 ORDER BY id"))
                 .containsExactly("1" + delivered, "2" + delivered);
         String[] expected = ("3" + delivered).split("\\|", -1);
-        for (int index : engine == TestOffice.Engine.SQLITE ? ROUNDING_CONVERSIONS : PRECISION_CONVERSIONS) {
+        for (int index : ROUNDING_CONVERSIONS) {
             expected[2 + index] = originals[2 + index];
         }
         assertThat(office.queryRows("SELECT * FROM item WHERE id = 3")).containsExactly(String.join("|", expected));

@@ -8,7 +8,6 @@ import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
@@ -19,26 +18,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutdatedValueTest extends OfficeTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            numeric(10,2)               | 19.99               | integer                | 1999       | 19.99 | 20
-            double precision            | 0.1234567890123456  | numeric(10,2)          | 12.35      | 0.123456789012345[56]9? |
-            numeric                     | 1.005               | numeric(10,2)          | 1.01       | 1.005 |
-            text                        | 19.99               | bigint                 | 1999       | 19.99 | 20
-            integer                     | 5                   | boolean                | f          | 5     | t
-            timestamp without time zone | 2024-02-29 23:30:00 | date                   | 2024-02-29 | 2024-02-29.23:30:00.* | 2024-02-29
-            timestamp with time zone    | 2024-02-29 23:30:00+00 | date                | 2024-03-01 | 2024-02-29.23:30:00.* | 2024-02-29
-            timestamp without time zone | 2024-02-29 23:30:00 | time without time zone | 23:30:00   | 2024-02-29.23:30:00.* | 23:30:00
-            time without time zone      | 10:00:00.4          | time(0) without time zone | 10:00:00 | 10:00:00.40* |
-            interval                    | 1 day 02:00:00      | interval day           | 2 days     | 1 day 02:00:00 |
-            interval                    | -100:00:00.4        | interval(0)            | -100:00:00 | -100:00:00.4 |
-            numeric[]                   | {1.005}             | numeric(10,2)[]        | {1.01}     | .1.005. |
+            numeric(10,2) | 19.99 | integer | 1999 | 19.99
+            double precision | 0.1234567890123456 | numeric(10,2) | 12.35 | 0.123456789012345[56]9?
+            numeric | 1.005 | numeric(10,2) | 1.01 | 1.005
+            text | 19.99 | bigint | 1999 | 19.99
+            integer | 5 | boolean | f | 5
+            timestamp without time zone | 2024-02-29 23:30:00 | date | 2024-02-29 | 2024-02-29.23:30:00.*
+            timestamp with time zone | 2024-02-29 23:30:00+00 | date | 2024-03-01 | 2024-02-29.23:30:00.*
+            timestamp without time zone | 2024-02-29 23:30:00 | time without time zone | 23:30:00 | 2024-02-29.23:30:00.*
+            time without time zone | 10:00:00.4 | time(0) without time zone | 10:00:00 | 10:00:00.40*
+            interval | 1 day 02:00:00 | interval day | 2 days | 1 day 02:00:00
+            interval | -100:00:00.4 | interval(0) | -100:00:00 | -100:00:00.4
+            numeric[] | {1.005} | numeric(10,2)[] | {1.01} | .1.005.
+            integer | 5 | interval | 5 days | 5
+            integer | 20240102 | date | 1970-08-23 | 20240102
             """)
     void retainedRowKeepsAValueThatTheNewTypeWouldRound(
-            String oldType,
-            String oldValue,
-            String newType,
-            String newValue,
-            String expectedPattern,
-            @Nullable String roundedValue)
+            String oldType, String oldValue, String newType, String newValue, String expectedPattern)
             throws SQLException {
         migrateTable("item: id integer; cost " + oldType, "item|1|" + oldValue, "item|2|" + oldValue);
         addNote();
@@ -49,7 +45,8 @@ class OutdatedValueTest extends OfficeTestBase {
         office.getDatabase().storeFreshness(Instant.now());
         office.deliverChanges("+item|3|" + newValue);
 
-        assertOriginalValue("SELECT price FROM item WHERE id = 2", expectedPattern, roundedValue);
+        assertThat(office.queryRows("SELECT price FROM item WHERE id = 2").getFirst())
+                .matches(expectedPattern);
         assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
         office.executeSql("DELETE FROM note");
         office.retryExceptions();
@@ -70,9 +67,9 @@ class OutdatedValueTest extends OfficeTestBase {
             time without time zone   | 10:00:00.4             | time(0) without time zone | 10:00:00   | size > TIME '9:00'
             numeric(10,2)            | 19.99                  | integer                   | 20         | size / 3 = 6
             numeric[]                | {1.5}                  | integer[]                 | {2}        | size[1] = 2
-            numeric                  | 0.123456789012         | real                      | -0         | size::text = '-0'
+            numeric                  | 0.123456789012         | real                      | 0.5        | size::text = '0.5'
             """)
-    void liveRowHasTheNewTypeBesideARetainedRowThatItWouldRound(
+    void columnGetsTheNewTypeOnceTheRetainedRowThatItWouldRoundLeaves(
             String oldType, String oldValue, String newType, String newValue, String condition) throws SQLException {
         assumeTrue(engine == Engine.POSTGRES, "each SQLite value has its own type");
         migrateTable("item: id integer; size " + oldType, "item|1|" + oldValue, "item|2|" + oldValue);
@@ -80,13 +77,18 @@ class OutdatedValueTest extends OfficeTestBase {
 
         migrateTable("item: id integer; size " + newType, "item|1|" + newValue);
         office.getDatabase().storeFreshness(Instant.now());
+        assertThat(office.listExceptions()).contains("RETAINED item|2");
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        office.getDatabase().storeFreshness(Instant.now());
+        office.retryExceptions();
 
         assertThat(office.queryRows("SELECT DISTINCT pg_typeof(size)::text FROM item"))
                 .containsExactly(newType.replace("(0)", ""));
         office.executeSql("SET TimeZone = 'America/New_York'");
         assertThat(office.queryRows("SELECT id FROM item WHERE id = 1 AND " + condition))
                 .containsExactly("1");
-        assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
+        assertThat(office.listExceptions()).isEmpty();
     }
 
     @Test
@@ -99,7 +101,7 @@ class OutdatedValueTest extends OfficeTestBase {
 
         migrateTable("item: id integer; cost integer; size integer", "item|1|1999|1", "item|2|20|1", "item|3|19|1");
 
-        assertOriginalValue("SELECT cost FROM item WHERE id = 1", "19[.]99", "20");
+        assertThat(office.queryRows("SELECT cost FROM item WHERE id = 1")).containsExactly("19.99");
         assertThat(office.queryRows("SELECT cost FROM item WHERE id <> 1 ORDER BY id"))
                 .containsExactly("20", "19");
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|1", "PARKED item|2");
@@ -308,19 +310,6 @@ class OutdatedValueTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT item.id FROM item JOIN slot ON booked = slot." + parentColumn))
                 .containsExactly("1");
-    }
-
-    /** {@code roundedValue} is the known wrong value in PostgreSQL, or null if the column can omit the new type's precision. */
-    private void assertOriginalValue(String query, String expectedPattern, @Nullable String roundedValue)
-            throws SQLException {
-        String value = office.queryRows(query).getFirst();
-        if (engine == Engine.SQLITE || roundedValue == null) {
-            assertThat(value).matches(expectedPattern);
-        } else {
-            assertThat(value).matches(expectedPattern + "|" + roundedValue);
-            KnownIssue.expectFailure(
-                    "A retained value is rounded", () -> assertThat(value).matches(expectedPattern));
-        }
     }
 
     private void addNote() throws SQLException {
