@@ -48,7 +48,8 @@ final class GettingStartedTest {
         builder.environment().merge("PATH", installation.resolve("bin").toString(), (path, bin) -> bin + ":" + path);
         Process shell = builder.start();
         try (Writer input = shell.outputWriter(UTF_8)) {
-            input.write("trap 'kill -9 $(jobs -p) 2> /dev/null' EXIT\n");
+            // Without -r, jobs also lists exited jobs, whose process ids another test's nodes may have by now.
+            input.write("trap 'kill -9 $(jobs -rp) 2> /dev/null' EXIT\n");
             String output = "";
             for (Matcher block = CODE_BLOCK.matcher(page); block.find(); ) {
                 String text = block.group(2);
