@@ -18,7 +18,7 @@ Labels are added before a delivery, and columns are converted after it. Neither 
 
 The first idea was to mirror each `RENAME VALUE`. That is wrong when the old text is used again. If `a` and `b` swap while an office is offline, and a row is set back to `a`, the relay sees no difference, and the office's row now reads `b`. It is also wrong in a key, because the delete of the old key finds no row.
 
-Release 0.2.0 therefore renamed in place only if the old text was no longer valid and the enum was in no key. That gave local values the wrong label, and [a comparison now makes the rename safe](bug-shifted-enum-labels.md). It happens in the delivery's transaction, since a failed delivery must change no value.
+Release 0.2.0 therefore renamed in place only if the old text was no longer valid and the enum was in no key. That gave local values the wrong label, and [a comparison now makes the rename safe](bugs/shifted-enum-labels.md). It happens in the delivery's transaction, since a failed delivery must change no value.
 
 ## Views from before the conversion
 

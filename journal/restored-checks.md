@@ -8,8 +8,8 @@ An independent reviewer (a model) listed the commits that had eased a check, and
 |---|---|
 | 60 simulation seeds, and six optional coverage points | 300 seeds, which must reach all 43 points. A run took 15 minutes of CPU time. |
 | A row of a once removed table excused exceptions and deletes for the rest of a seed | The checker reads the retained rows of removed tables from the office's file after each commit. |
-| The ledger could omit a table that was removed or had a new key | It may do so only where `ledger` compares it with the office's row count and refuses. That needed [a fix](bug-ledger-omits-removed-table.md). |
-| "the comparison is closed" was accepted | [Fixed](bug-erasure-fails-audit.md), and no longer accepted. |
+| The ledger could omit a table that was removed or had a new key | It may do so only where `ledger` compares it with the office's row count and refuses. That needed [a fix](bugs/ledger-omits-removed-table.md). |
+| "the comparison is closed" was accepted | [Fixed](bugs/erasure-fails-audit.md), and no longer accepted. |
 | The fault test accepted earlier rules while the product reported a pending change | They also end when `init` has stored an exclusion of their data, and when `wait` has succeeded, which it must within 60 s. The product's report can only end them sooner. |
 | The fault test allowed warnings for all nodes and the whole run | Each fault names its nodes and warnings, until 60 s after it has healed. A bit flip counts for its relay until the end. |
 | System tests allowed every warning with the word "relay" | They name the warning, and all but the console's tests name the node and the start. Tests that the reviewer did not list still allow a specific warning for a whole test. |

@@ -37,7 +37,7 @@ The bug with the new office was rare because nearly all offices existed at the f
 Most early failures were wrong guesses in the checker. A held row may have an older pending version, or the first of two versions
 in a resumed transfer. A declared parent may appear only in a transfer's appended part. A table that returns keeps its refused
 deletes, and one that takes another's name inherits its rows. An erasure ends an open audit with an error and a reconnect,
-which the checker accepted. [That was a bug](bug-erasure-fails-audit.md).
+which the checker accepted. [That was a bug](bugs/erasure-fails-audit.md).
 
 ## Runs
 

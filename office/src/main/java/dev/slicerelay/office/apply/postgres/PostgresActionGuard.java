@@ -14,7 +14,7 @@ import java.util.List;
  *
  * <p>The triggers of one row fire in the order of their names, and that of an action is {@code RI_ConstraintTrigger_a_} and a number.
  * The guards have {@code 0} and {@code z} after that prefix, so that what local triggers write is outside the pair. See
- * journal/bug-cascading-delivery.md.
+ * journal/bugs/cascading-delivery.md.
  */
 final class PostgresActionGuard {
     private static final String MISSING_GUARDS = SqlText.loadResource("postgres/missing-action-guards");

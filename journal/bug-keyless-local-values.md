@@ -1,10 +1,0 @@
-# A migration cleared the local values of a table without a key
-
-**Found by** an independent tester of operations (a model), after the rename of an enum label and an added column.
-
-**Cause.** Such a row's key is a hash of its values. A migration that changes the values changes every key, so each row was deleted and inserted.
-
-**Fix.** [`RowMatcher`](bug-key-change-row-identity.md) pairs these rows by the columns that survive, with renamed labels converted. Identical rows are
-interchangeable, and are paired in any order.
-
-**Test.** `KeyChangeTest.rowsWithoutAKeyKeepLocalValuesWhenAColumnChangesTheirHashes`.
