@@ -79,11 +79,16 @@ final class GettingStartedTest {
         String archive = CommandResult.run(List.of(script.toString()))
                 .requireSuccess()
                 .lines()
-                .findFirst()
-                .orElseThrow();
+                .toList()
+                .getLast();
         Path installation = Files.createDirectory(directory.resolve("program files"));
         CommandResult.run(List.of("tar", "-xzf", archive, "-C", installation.toString(), "--strip-components=1"))
                 .requireSuccess();
+        assertThat(new Launcher(installation.resolve("bin/slicerelay"))
+                        .withJavaOption("-XshowSettings:properties")
+                        .runCommand(List.of("--version"))
+                        .stderr())
+                .contains("java.home = " + installation.toRealPath().resolve("runtime"));
         return installation;
     }
 

@@ -54,10 +54,14 @@ public final class FileTrees {
     }
 
     public static void deleteTree(Path root) {
+        // A test server has 100,000 files.
+        listTree(root).parallelStream().filter(Files::isRegularFile).forEach(FileTrees::deletePath);
+        listTree(root).reversed().forEach(FileTrees::deletePath);
+    }
+
+    private static void deletePath(Path path) {
         try {
-            for (Path path : listTree(root).reversed()) {
-                Files.deleteIfExists(path);
-            }
+            Files.deleteIfExists(path);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
