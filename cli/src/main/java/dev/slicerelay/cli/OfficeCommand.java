@@ -47,6 +47,11 @@ final class OfficeCommand implements Callable<Integer> {
     private boolean adopt;
 
     @Option(
+            names = "--exit-when-current",
+            description = "Exit with 0 once the database has everything committed before the start.")
+    private boolean exitsWhenCurrent;
+
+    @Option(
             names = "--proxy",
             paramLabel = "URL",
             description =
@@ -87,6 +92,7 @@ final class OfficeCommand implements Callable<Integer> {
                 .tokenFile(tokenFile)
                 .database(database)
                 .adopt(adopt)
+                .exitWhenCurrent(exitsWhenCurrent)
                 .pageMerge(!noPageMerge)
                 .spoolDirectory(spoolDirectory)
                 .deliveryLog(deliveryLog);

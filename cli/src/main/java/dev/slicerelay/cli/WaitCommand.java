@@ -2,11 +2,13 @@ package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeWaiter;
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -17,13 +19,20 @@ import picocli.CommandLine.Option;
             "Wait until offices have applied everything committed before the call.",
             "Exits with 1 after the timeout, or if no office is connected."
         },
-        footer = {"  slicerelay wait", "  slicerelay wait --office 7 --office 8 --timeout 5m"})
+        footer = {
+            "  slicerelay wait",
+            "  slicerelay wait --office 7 --office 8 --timeout 5m",
+            "  slicerelay wait --all --timeout 12h"
+        })
 final class WaitCommand extends SourceCommand {
     @Option(
             names = "--office",
             paramLabel = "ID",
             description = "An office to wait for, connected or not. Repeatable. Default: all running offices.")
     private List<String> officeIds = new ArrayList<>();
+
+    @Option(names = "--all", description = "Also wait for the offices that are offline: all that have a valid token.")
+    private boolean includesOffline;
 
     @Option(
             names = "--timeout",
@@ -34,25 +43,28 @@ final class WaitCommand extends SourceCommand {
 
     @Override
     int runCommand(Source source) throws SQLException, InterruptedException {
+        if (includesOffline && !officeIds.isEmpty()) {
+            throw new ConfigurationException("--all and --office exclude each other");
+        }
         OfficeWaiter.Outcome outcome;
         try (Progress progress = startProgress("Creating a horizon")) {
-            outcome = OfficeWaiter.waitForOffices(
-                    source,
-                    OfficeIds.resolveIds(source, officeIds),
-                    timeout,
-                    partial -> progress.setActivity(
-                            partial.pendingDefinition() != null
-                                    ? Formats.formatPendingDefinition(partial.pendingDefinition())
-                                    : "Waiting for offices: "
-                                            + partial.applied().size() + " current, "
-                                            + partial.pending().size() + " pending"));
+            Consumer<OfficeWaiter.Outcome> listener = partial -> progress.setActivity(
+                    partial.pendingDefinition() != null
+                            ? Formats.formatPendingDefinition(partial.pendingDefinition())
+                            : "Waiting for offices: "
+                                    + partial.applied().size() + " current, "
+                                    + partial.pending().size() + " pending");
+            outcome = includesOffline
+                    ? OfficeWaiter.waitForAllOffices(source, timeout, listener)
+                    : OfficeWaiter.waitForOffices(source, OfficeIds.resolveIds(source, officeIds), timeout, listener);
         }
         printResult(
                 outcome,
                 describeOutcome(outcome)
                         + (outcome.skipped().isEmpty()
                                 ? ""
-                                : "\nSkipped, because not connected: " + Formats.formatList(outcome.skipped())));
+                                : "\nSkipped, because " + (includesOffline ? "suspended: " : "not connected: ")
+                                        + Formats.formatList(outcome.skipped())));
         return outcome.complete() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 

@@ -55,6 +55,7 @@ public final class Office implements AutoCloseable {
     private final List<Endpoint> relays;
     private final String databaseTarget;
     private final boolean adopt;
+    private final boolean exitsWhenCurrent;
     private final long minMergedRowCount;
     private final @Nullable RateLimiter rateLimiter;
     private final Path spoolDirectory;
@@ -72,6 +73,7 @@ public final class Office implements AutoCloseable {
         relays = builder.relays;
         databaseTarget = builder.database;
         adopt = builder.adopt;
+        exitsWhenCurrent = builder.exitsWhenCurrent;
         rateLimiter = builder.maxBytesPerSecond == null
                 ? null
                 : new RateLimiter(builder.maxBytesPerSecond, System.nanoTime());
@@ -242,6 +244,14 @@ public final class Office implements AutoCloseable {
         }
 
         @Override
+        public void onCurrent() {
+            if (exitsWhenCurrent) {
+                LOG.info("Office {} is current, and stops", tokenFile.getToken().officeId());
+                stopSignal.countDown();
+            }
+        }
+
+        @Override
         public boolean storeToken(Token token) {
             return tokenFile.storeToken(token);
         }
@@ -253,6 +263,7 @@ public final class Office implements AutoCloseable {
         private List<Endpoint> relays = List.of();
         private String database = "";
         private boolean adopt;
+        private boolean exitsWhenCurrent;
         private boolean pageMerge = true;
         private @Nullable OfficeDatabase customDatabase;
         private @Nullable Path tokenFile;
@@ -302,6 +313,12 @@ public final class Office implements AutoCloseable {
         /** Lets the office overwrite and delete rows that it did not deliver, or that another installation did. The default is false. */
         public Builder adopt(boolean allowed) {
             adopt = allowed;
+            return this;
+        }
+
+        /** Sets whether the office stops once it has everything that the source committed before its start. The default is false. */
+        public Builder exitWhenCurrent(boolean enabled) {
+            exitsWhenCurrent = enabled;
             return this;
         }
 

@@ -98,6 +98,9 @@ public final class OfficeSession implements AutoCloseable {
     public interface Listener {
         void onApplied(AppliedDelivery delivery);
 
+        /** The database has everything that the source had committed at some time since the office started. */
+        default void onCurrent() {}
+
         /** Reports a retry that has applied parked, held or retained rows. */
         default void onRetried(AppliedDelivery retry) {}
 
@@ -264,6 +267,7 @@ public final class OfficeSession implements AutoCloseable {
                     welcomed.exceptions().getWindow().recordEcho(sentMillis, getNowMillis());
                 }
                 database.storeFreshness(Instant.ofEpochMilli(sentMillis));
+                listener.onCurrent();
             }
             case Message.RetryParked _ -> {
                 retries.requestPass(getNowMillis());

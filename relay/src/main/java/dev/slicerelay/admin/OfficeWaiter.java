@@ -39,6 +39,7 @@ public final class OfficeWaiter {
     private final Source source;
 
     private final boolean allConnected;
+    private final boolean includesOffline;
     private final Set<String> awaitedIds;
     /** The exception lists of each office that were stored since it applied the target. */
     private final Map<String, Set<Integer>> observedListIds = new HashMap<>();
@@ -70,8 +71,9 @@ public final class OfficeWaiter {
             List<String> paused,
             @Nullable PendingDefinition pendingDefinition) {}
 
-    private OfficeWaiter(Source source, Position target, List<String> officeIds) {
+    private OfficeWaiter(Source source, Position target, List<String> officeIds, boolean includesOffline) {
         this.source = source;
+        this.includesOffline = includesOffline;
         this.target = target;
         allConnected = officeIds.isEmpty();
         awaitedIds = new LinkedHashSet<>(officeIds);
@@ -85,8 +87,24 @@ public final class OfficeWaiter {
     public static Outcome waitForOffices(
             Source source, List<String> officeIds, Duration timeout, Consumer<Outcome> progress)
             throws SQLException, InterruptedException {
+        return waitForOffices(source, officeIds, false, timeout, progress);
+    }
+
+    /** Waits for every office that has a token which is not suspended, whether it is running or not. */
+    public static Outcome waitForAllOffices(Source source, Duration timeout, Consumer<Outcome> progress)
+            throws SQLException, InterruptedException {
+        return waitForOffices(source, List.of(), true, timeout, progress);
+    }
+
+    private static Outcome waitForOffices(
+            Source source,
+            List<String> officeIds,
+            boolean includesOffline,
+            Duration timeout,
+            Consumer<Outcome> progress)
+            throws SQLException, InterruptedException {
         long startNanos = System.nanoTime();
-        OfficeWaiter waiter = new OfficeWaiter(source, Horizons.appendHorizon(source), officeIds);
+        OfficeWaiter waiter = new OfficeWaiter(source, Horizons.appendHorizon(source), officeIds, includesOffline);
         waiter.announceTarget();
         while (true) {
             waiter.followActivation();
@@ -112,7 +130,7 @@ public final class OfficeWaiter {
     public static boolean waitForExceptionList(Source source, String officeId, Duration timeout)
             throws SQLException, InterruptedException {
         long startNanos = System.nanoTime();
-        OfficeWaiter waiter = new OfficeWaiter(source, Position.NONE, List.of(officeId));
+        OfficeWaiter waiter = new OfficeWaiter(source, Position.NONE, List.of(officeId), false);
         while (System.nanoTime() - startNanos < timeout.toNanos()) {
             List<PublishedState.OfficeRow> offices;
             try (Connection connection = source.getConnection()) {
@@ -189,14 +207,18 @@ public final class OfficeWaiter {
         Set<String> applied = new LinkedHashSet<>();
         List<String> skipped = new ArrayList<>();
         exceptionListsCurrent = true;
+        if (includesOffline) {
+            // An office that is closed during the wait no longer counts.
+            awaitedIds.clear();
+        }
         for (PublishedState.OfficeRow office : offices) {
-            if (allConnected && office.isRunning()) {
+            if (includesOffline ? office.hasToken() && !office.suspended() : allConnected && office.isRunning()) {
                 awaitedIds.add(office.id());
             }
             SessionReport report = office.report();
             if (!awaitedIds.contains(office.id())) {
                 if (allConnected && office.hasToken()) {
-                    (isReconnecting(office) ? reconnecting : skipped).add(office.id());
+                    (!includesOffline && isReconnecting(office) ? reconnecting : skipped).add(office.id());
                 }
             } else if (isTargetFinal
                     && !office.duplicated()

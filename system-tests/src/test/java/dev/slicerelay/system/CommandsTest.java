@@ -12,6 +12,7 @@ import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.RelayProcess;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,26 @@ final class CommandsTest {
     final ClusterFixture fixture = new ClusterFixture();
 
     private final LocalCluster cluster = fixture.getCluster();
+
+    @Test
+    void waitForAllIncludesOfflineOfficesUntilTheyAreCurrentOrRevoked() {
+        ShopSchema.install(fixture);
+        cluster.startRelay();
+        cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        assertOutput(2, "--all and --office exclude each other", "wait", "--all", "--office", "1");
+        assertThat(cluster.runCommand("wait", "--all", "--timeout", "1s").exitStatus())
+                .isOne();
+
+        CompletableFuture<JsonNode> outcome = CompletableFuture.supplyAsync(
+                () -> fixture.readJson("wait", "--all", "--timeout", "2m"), Thread.ofPlatform()::start);
+        cluster.startOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        assertThat(outcome).isNotDone();
+        cluster.runHelperCommand("token", "revoke", "--office", "3");
+
+        assertThat(outcome.join().get("applied")).map(JsonNode::asText).containsExactly("1", "2");
+    }
 
     @Test
     void statusAndWaitFollowNodesThatStop() {

@@ -49,6 +49,26 @@ class OfficeFileTest {
     }
 
     @Test
+    void fileThatWasLoadedElsewhereReceivesOnlyTheDifference() throws IOException {
+        DocumentSchema.installSchema(fixture);
+        TcpProxy proxy = cluster.startProxy(cluster.startRelay().getPort());
+        OfficeProcess loader = cluster.startOffice("1", DatabaseKind.SQLITE, "--exit-when-current");
+        assertThat(loader.awaitExit()).isZero();
+
+        Path carried = Files.copy(
+                Path.of(loader.getDatabase().getTarget()),
+                cluster.getDirectory().resolve("carried.db"));
+        Database database = Database.ofSqliteFile(carried);
+        assertThat(fixture.getOracle().compareOffice("1", database).differences())
+                .isEmpty();
+        fixture.commitSql("UPDATE document SET version = 2 WHERE id < 10");
+        cluster.startOffice("1", database, List.of(proxy.getAddress()));
+
+        fixture.awaitExactSlices();
+        assertThat(proxy.getDownstreamByteCount()).isLessThan(DocumentSchema.SLICE_BYTES / 10);
+    }
+
+    @Test
     void runningOfficeReloadsDeletedFile() throws IOException {
         fixture.allowWarning("was deleted while the office was running");
         ShopSchema.install(fixture);
