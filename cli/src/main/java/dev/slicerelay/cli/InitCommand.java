@@ -42,6 +42,7 @@ final class InitCommand extends SourceCommand {
             List<String> tables,
             RulesImpact.Names gained,
             RulesImpact.Names lost,
+            List<String> futureExclusions,
             @Nullable PendingDefinition pendingDefinition) {}
 
     @Override
@@ -65,7 +66,13 @@ final class InitCommand extends SourceCommand {
         RulesImpact impact = requireNonNull(acceptedImpact.get());
         PendingDefinition pending = awaitActivation(source);
         printResult(
-                new Result(definition.rules().size(), tables, impact.gained(), impact.lost(), pending),
+                new Result(
+                        definition.rules().size(),
+                        tables,
+                        impact.gained(),
+                        impact.lost(),
+                        impact.futureExclusions(),
+                        pending),
                 "Installed " + Formats.formatCount(definition.rules().size(), "rule") + ". Offices receive "
                         + Formats.formatCount(tables.size(), "table")
                         + (impact.gained().tables().containsAll(tables) ? "." : ": " + Formats.formatList(tables))
@@ -103,7 +110,8 @@ final class InitCommand extends SourceCommand {
         return formatNames(subject + " gain", "table", impact.gained().tables())
                 + formatNames(subject + " gain", "column", impact.gained().columns())
                 + formatNames(subject + " lose", "table", impact.lost().tables())
-                + formatNames(subject + " lose", "column", impact.lost().columns());
+                + formatNames(subject + " lose", "column", impact.lost().columns())
+                + formatNames("The rules exclude", "future column", impact.futureExclusions());
     }
 
     private static String formatNames(String prefix, String noun, List<String> names) {

@@ -159,6 +159,7 @@ public final class CatalogRecorder {
                 compilation.definition().id(),
                 TableFingerprint.readFingerprints(snapshot, compilation.identities(), previous),
                 pending == null ? compilation.tablesAwaitingInit() : pending.tablesAwaitingInit(),
+                pending == null ? compilation.columnsAwaitingInit() : pending.columnsAwaitingInit(),
                 policy,
                 pending);
     }

@@ -2,6 +2,7 @@ package dev.slicerelay.capture;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.model.MalformedDataException;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What the catalog says about the captured tables during a run of horizons. Stored in the source as JSON.
  *
  * @param tables in the order of the definition's schema
+ * @param columnsAwaitingInit omitted if empty, because relays of release 0.3.0 refuse the field
  * @param policy the policy in the snapshots of these horizons
  * @param pending the same facts for the pending definition
  */
@@ -25,6 +27,7 @@ public record CatalogState(
         long definitionId,
         List<TableFingerprint> tables,
         List<String> tablesAwaitingInit,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columnsAwaitingInit,
         DeliveryPolicy policy,
         @Nullable CatalogState pending) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -32,6 +35,7 @@ public record CatalogState(
     public CatalogState {
         // Absent from the states of source schema 3.
         tablesAwaitingInit = requireNonNullElse(tablesAwaitingInit, List.of());
+        columnsAwaitingInit = requireNonNullElse(columnsAwaitingInit, List.of());
         policy = requireNonNullElse(policy, DeliveryPolicy.UNRESTRICTED);
     }
 

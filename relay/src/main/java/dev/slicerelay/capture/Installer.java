@@ -88,8 +88,8 @@ public final class Installer {
                             .contains(rules.getText())) {
                 return Optional.empty();
             }
-            Compilation compilation =
-                    RulesCompiler.compile(snapshot, RulesFile.parse(stored.text()), stored.bindings());
+            Compilation compilation = RulesCompiler.compile(
+                    snapshot, RulesFile.parse(stored.text()), Compilation.upgradeBindings(stored.bindings()));
             return Optional.of(new CompiledRules(stored.text(), compilation));
         } catch (ConfigurationException _) {
             // The installed rules no longer fit, or their release had no approval.
@@ -158,7 +158,8 @@ public final class Installer {
     private CompiledRules selectRules(RulesFile rules) throws SQLException {
         Optional<CompiledRules> installed = findRepeatedRules(rules);
         if (installed.isPresent()
-                && !installed.get().compilation().tablesAwaitingInit().isEmpty()) {
+                && !(installed.get().compilation().tablesAwaitingInit().isEmpty()
+                        && installed.get().compilation().columnsAwaitingInit().isEmpty())) {
             return installed.get();
         }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {

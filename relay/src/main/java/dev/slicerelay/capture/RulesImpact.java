@@ -13,15 +13,20 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The tables and columns that offices gain and lose when new rules replace the installed ones. */
-public record RulesImpact(Names gained, Names lost) {
+/**
+ * The tables and columns that offices gain and lose when new rules replace the installed ones.
+ *
+ * @param futureExclusions the excluded columns that do not exist yet, as {@code table.column}
+ */
+public record RulesImpact(Names gained, Names lost, List<String> futureExclusions) {
     /** {@code columns} has the form {@code table.column}, and omits the columns of {@code tables}. */
     public record Names(List<String> tables, List<String> columns) {}
 
     static RulesImpact readImpact(Connection connection, Compilation compilation) throws SQLException {
         List<DeliveredTable> before = readInstalledTables(connection, compilation.definition());
         List<DeliveredTable> after = DeliveredTable.listTables(compilation.bindings());
-        return new RulesImpact(subtractTables(after, before), subtractTables(before, after));
+        return new RulesImpact(
+                subtractTables(after, before), subtractTables(before, after), compilation.listFutureExclusions());
     }
 
     private static List<DeliveredTable> readInstalledTables(Connection connection, Definition next)

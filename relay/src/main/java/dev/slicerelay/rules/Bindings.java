@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param officeColumnParents for each office_column, the columns of the offices table that its foreign key may reference; and
  *     under that name with a table's id, those that it has referenced in that table since init
  * @param officeId null in versions 1 and 2, and until the compilation has succeeded
+ * @param columnApprovals by the id of each table with exclude_columns; null until the first init of version 5
  */
 record Bindings(
         int version,
@@ -58,8 +61,14 @@ record Bindings(
         List<DeliveredTable> deliveredTables,
         Map<Long, Double> maxRemovalPercents,
         Map<String, SortedSet<Integer>> officeColumnParents,
-        @Nullable BoundOfficeId officeId) {
-    private static final int VERSION = 4;
+        @Nullable BoundOfficeId officeId,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, ColumnApproval> columnApprovals) {
+
+    private static final int VERSION = 5;
+
+    /** Relays keep writing this version until init raises it, because relays of release 0.3.0 read no later one. */
+    private static final int PREVIOUS_VERSION = 4;
+
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     Bindings {
@@ -83,21 +92,33 @@ record Bindings(
                 new ArrayList<>(),
                 new TreeMap<>(),
                 new TreeMap<>(),
-                null);
+                null,
+                new TreeMap<>());
     }
 
     Bindings withCurrency(int fractionDigits, SourceCurrency.@Nullable Origin origin) {
-        return createCopy(fractionDigits, origin, officeId);
+        return createCopy(fractionDigits, origin, officeId, version);
     }
 
     Bindings withOfficeId(BoundOfficeId newOfficeId) {
-        return createCopy(moneyFractionDigits, currencyOrigin, newOfficeId);
+        return createCopy(moneyFractionDigits, currencyOrigin, newOfficeId, version);
+    }
+
+    Bindings withVersionOf(Bindings other) {
+        return createCopy(moneyFractionDigits, currencyOrigin, officeId, other.version);
+    }
+
+    Bindings withLatestVersion() {
+        return createCopy(moneyFractionDigits, currencyOrigin, officeId, VERSION);
     }
 
     private Bindings createCopy(
-            int fractionDigits, SourceCurrency.@Nullable Origin origin, @Nullable BoundOfficeId newOfficeId) {
+            int fractionDigits,
+            SourceCurrency.@Nullable Origin origin,
+            @Nullable BoundOfficeId newOfficeId,
+            int newVersion) {
         return new Bindings(
-                version,
+                newVersion,
                 catalogId,
                 fractionDigits,
                 origin,
@@ -111,7 +132,8 @@ record Bindings(
                 deliveredTables,
                 maxRemovalPercents,
                 officeColumnParents,
-                newOfficeId);
+                newOfficeId,
+                newVersion == VERSION ? Objects.requireNonNullElseGet(columnApprovals, TreeMap::new) : null);
     }
 
     static Bindings parseJson(@Nullable String json) {
@@ -123,7 +145,7 @@ record Bindings(
             return switch (tree.path("version").asInt()) {
                 case 1 -> migrateVersion1(tree);
                 case 2, 3 -> MAPPER.treeToValue(addMissingFields((ObjectNode) tree), Bindings.class);
-                case VERSION -> MAPPER.treeToValue(tree, Bindings.class);
+                case PREVIOUS_VERSION, VERSION -> MAPPER.treeToValue(tree, Bindings.class);
                 default ->
                     throw new ConfigurationException(
                             "the installed rule bindings have format version " + tree.path("version")
@@ -158,7 +180,7 @@ record Bindings(
     }
 
     private static ObjectNode addMissingFields(ObjectNode tree) {
-        tree.put("version", VERSION).withObjectProperty("predicates");
+        tree.put("version", PREVIOUS_VERSION).withObjectProperty("predicates");
         for (JsonNode table : tree.path("tables")) {
             table.withObjectProperty("droppedColumnNames");
             table.withObjectProperty("excludedTables");
@@ -183,6 +205,11 @@ record Bindings(
         references.forEach(key ->
                 columnIds.computeIfAbsent(key.childId(), _ -> new HashSet<>()).addAll(key.childColumnIds()));
         return columnIds;
+    }
+
+    boolean isDelivered(long tableId, int columnId) {
+        return deliveredTables.stream()
+                .anyMatch(table -> table.id() == tableId && table.columns().containsKey(columnId));
     }
 
     /** Returns whether the table with {@code tableId} was captured with a key of its own. */
@@ -288,6 +315,23 @@ record Bindings(
                     .add(target.column().name());
             attributes.add(identities.getAttribute(target.table(), target.column()));
             attributes.sort(Comparator.comparingLong(Attribute::relationId).thenComparingInt(Attribute::number));
+        }
+    }
+
+    /**
+     * The columns of one table that offices may receive. See {@link ColumnApprovals}.
+     *
+     * @param columnNames every name that an approved column has had since init
+     * @param futureNames the names under exclude_columns that no column has had yet
+     */
+    record ColumnApproval(
+            NavigableSet<Integer> columnIds, NavigableSet<String> columnNames, NavigableSet<String> futureNames) {
+        static ColumnApproval createEmpty() {
+            return new ColumnApproval(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+        }
+
+        boolean covers(SourceColumn column) {
+            return columnIds.contains(column.id()) || columnNames.contains(column.name());
         }
     }
 

@@ -4,17 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Table;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * The source's relations in one snapshot.
+ * The source's relations that a {@link CatalogScope} reaches, in one snapshot.
  *
  * @param id identifies the cluster and the database, within which object ids are stable
  * @param tables by id, in name order. Ids are object ids and attribute numbers until {@link Identities} replaces them.
+ * @param allNames those of all relations of the source
  */
-record Catalog(long id, Map<Long, SourceTable> tables) {
+record Catalog(long id, Map<Long, SourceTable> tables, List<TableIdentity.QualifiedName> allNames) {
+    Catalog withTables(Map<Long, SourceTable> newTables) {
+        return new Catalog(id, newTables, allNames);
+    }
+
     SourceTable getTable(long tableId) {
         return requireNonNull(tables.get(tableId));
     }
@@ -26,7 +32,7 @@ record Catalog(long id, Map<Long, SourceTable> tables) {
     Catalog filterReferences(Predicate<SourceTable.Reference> isKept) {
         Map<Long, SourceTable> filtered = new LinkedHashMap<>(tables);
         filtered.replaceAll((_, table) -> table.filterReferences(isKept));
-        return new Catalog(id, filtered);
+        return withTables(filtered);
     }
 
     /** Returns the relation that has the name of {@code table}. */

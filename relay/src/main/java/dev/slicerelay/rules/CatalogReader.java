@@ -11,6 +11,7 @@ import dev.slicerelay.rules.SourceColumn.Collation;
 import dev.slicerelay.rules.SourceTable.Derivation;
 import dev.slicerelay.rules.SourceTable.Index;
 import dev.slicerelay.rules.SourceTable.Reference;
+import dev.slicerelay.rules.TableIdentity.QualifiedName;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -31,7 +32,14 @@ final class CatalogReader {
     /** Keeps every DECIMAL value within the normal range of a double, which is how SQLite stores it. */
     private static final int MAX_DECIMAL_SCALE = 290;
 
+    /** A larger catalog takes more than about 50 MB of heap. */
+    private static final int MAX_WHOLE_CATALOG_RELATIONS = 5000;
+
     private final Connection connection;
+
+    /** The object ids of the relations to read, with all their partitions. */
+    private final long[] relationIds;
+
     private final ColumnUserTypes userTypes;
     private final Map<Long, Relation> relations = new LinkedHashMap<>();
     private final Map<Long, List<Collation>> collations;
@@ -40,8 +48,16 @@ final class CatalogReader {
     /** The result of {@link #readCaseFolding}, once a column has needed it. */
     private final List<Optional<CaseFolding>> caseFoldings = new ArrayList<>();
 
-    private CatalogReader(Connection connection) throws SQLException {
+    private CatalogReader(Connection connection, long[] startIds) throws SQLException {
         this.connection = connection;
+        relationIds = Sql.queryRows(
+                        connection,
+                        Sql.getResource(CatalogReader.class, "read-reached-relations.sql"),
+                        row -> row.getLong(1),
+                        (Object) startIds)
+                .stream()
+                .mapToLong(Long::longValue)
+                .toArray();
         queryResource("read-tables.sql", CatalogReader::readRelation)
                 .forEach(relation -> relations.put(relation.id, relation));
         collations = queryGroups(
@@ -50,12 +66,36 @@ final class CatalogReader {
                         row.getString("collname"),
                         row.getBoolean("collisdeterministic"),
                         row.getBoolean("byte_ordered")));
-        userTypes = new ColumnUserTypes(connection);
+        userTypes = new ColumnUserTypes(connection, relationIds);
         columns = queryGroups("read-columns.sql", this::readColumn);
     }
 
-    static Catalog readCatalog(Connection connection) throws SQLException {
-        return new Catalog(CatalogIds.readCatalogId(connection), new CatalogReader(connection).readTables());
+    /** Reads the relations of {@code scope}, and every table that they reference or inherit from. */
+    static Catalog readCatalog(Connection connection, CatalogScope scope) throws SQLException {
+        return readCatalog(connection, scope, 0);
+    }
+
+    /** As {@link #readCatalog(Connection, CatalogScope)}, with all other relations unless they are too many. */
+    static Catalog readWholeCatalogIfSmall(Connection connection, CatalogScope scope) throws SQLException {
+        return readCatalog(connection, scope, MAX_WHOLE_CATALOG_RELATIONS);
+    }
+
+    private static Catalog readCatalog(Connection connection, CatalogScope scope, int maxWholeCatalogRelations)
+            throws SQLException {
+        // Names are matched here, because the source's case folding depends on its locale.
+        List<Map.Entry<Long, QualifiedName>> names = Sql.queryRows(
+                connection,
+                Sql.getResource(CatalogReader.class, "read-relation-names.sql"),
+                row -> Map.entry(row.getLong(1), new QualifiedName(row.getString(2), row.getString(3))));
+        long[] startIds = names.stream()
+                .filter(entry -> names.size() <= maxWholeCatalogRelations
+                        || scope.containsRelation(entry.getKey(), entry.getValue()))
+                .mapToLong(Map.Entry::getKey)
+                .toArray();
+        return new Catalog(
+                CatalogIds.readCatalogId(connection),
+                new CatalogReader(connection, startIds).readTables(),
+                names.stream().map(Map.Entry::getValue).toList());
     }
 
     private Map<Long, SourceTable> readTables() throws SQLException {
@@ -194,8 +234,9 @@ final class CatalogReader {
 
     private Optional<CaseFolding> readCaseFolding() throws SQLException {
         if (caseFoldings.isEmpty()) {
-            caseFoldings.addAll(queryResource(
-                    "read-case-folding.sql",
+            caseFoldings.addAll(Sql.queryRows(
+                    connection,
+                    Sql.getResource(CatalogReader.class, "read-case-folding.sql"),
                     row -> row.getBoolean(3)
                             ? Optional.of(new CaseFolding(row.getString(1), row.getBoolean(2)))
                             : Optional.empty()));
@@ -254,7 +295,7 @@ final class CatalogReader {
     }
 
     private <T> List<T> queryResource(String resource, RowMapper<T> mapper) throws SQLException {
-        return Sql.queryRows(connection, Sql.getResource(CatalogReader.class, resource), mapper);
+        return Sql.queryRows(connection, Sql.getResource(CatalogReader.class, resource), mapper, (Object) relationIds);
     }
 
     private record Relation(

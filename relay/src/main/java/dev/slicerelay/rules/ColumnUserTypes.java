@@ -16,11 +16,12 @@ final class ColumnUserTypes {
 
     private record Attribute(long tableId, int number) {}
 
-    ColumnUserTypes(Connection connection) throws SQLException {
+    ColumnUserTypes(Connection connection, long[] tableIds) throws SQLException {
         types = Sql.queryRows(
                         connection,
                         Sql.getResource(ColumnUserTypes.class, "read-user-types.sql"),
-                        row -> Map.entry(readAttribute(row), readType(row)))
+                        row -> Map.entry(readAttribute(row), readType(row)),
+                        (Object) tableIds)
                 .stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }

@@ -1,8 +1,12 @@
 package dev.slicerelay.rules;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The result of compiling a rules file.
@@ -11,6 +15,7 @@ import java.util.stream.Collectors;
  * @param identities the source's relation and attributes for each table of the definition's schema
  * @param vacantNames the unqualified names by which another table could replace one of these bindings, and those of bound tables that are not captured
  * @param tablesAwaitingInit the referenced tables that offices do not receive until init has reached them
+ * @param columnsAwaitingInit the new columns of tables with exclude_columns, as {@code table.column}
  * @param excludedTableIds the tables that the rules file excludes
  */
 public record Compilation(
@@ -19,6 +24,7 @@ public record Compilation(
         List<TableIdentity> identities,
         List<String> vacantNames,
         List<String> tablesAwaitingInit,
+        List<String> columnsAwaitingInit,
         Set<Long> excludedTableIds) {
     /** Returns whether this compilation follows the same foreign keys as the one that gave {@code otherBindings}. */
     public boolean hasReferencesOf(String otherBindings) {
@@ -69,6 +75,22 @@ public record Compilation(
     public boolean hasOnlyRelationsOf(String otherBindings) {
         Set<Long> others = listRelationIds(otherBindings);
         return identities.stream().allMatch(table -> others.contains(table.relationId()));
+    }
+
+    /** Returns {@code bindings} in the latest format, which only init may store. */
+    public static String upgradeBindings(String bindings) {
+        return Bindings.parseJson(bindings).withLatestVersion().formatJson();
+    }
+
+    /** Returns the names under exclude_columns that no column has had yet, as {@code table.column}. */
+    public List<String> listFutureExclusions() {
+        Bindings parsed = Bindings.parseJson(bindings);
+        Map<Long, Bindings.ColumnApproval> approvals = requireNonNullElse(parsed.columnApprovals(), Map.of());
+        return parsed.deliveredTables().stream()
+                .flatMap(table -> Stream.ofNullable(approvals.get(table.id()))
+                        .flatMap(approval -> approval.futureNames().stream())
+                        .map(name -> table.name() + "." + name))
+                .toList();
     }
 
     /** Returns whether only init can continue from {@code bindings}, because their release recorded no approval. */

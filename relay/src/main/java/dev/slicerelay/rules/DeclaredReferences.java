@@ -93,7 +93,7 @@ final class DeclaredReferences {
                                 .toList()));
             }
         }
-        return new Catalog(catalog.id(), tables);
+        return catalog.withTables(tables);
     }
 
     boolean isFollowed(Reference key) {

@@ -17,7 +17,9 @@ public record DroppedKeys(Set<Long> parentIds, boolean hasReplacement) {
     /** {@code snapshot} is the one in which {@code retained} was compiled. */
     public static DroppedKeys findKeys(Connection snapshot, Compilation retained) throws SQLException {
         Bindings bindings = Bindings.parseJson(retained.bindings());
-        Catalog catalog = new Identities(CatalogReader.readCatalog(snapshot), bindings).getCatalog();
+        Catalog catalog = new Identities(
+                        CatalogReader.readCatalog(snapshot, CatalogScope.fromBindings(bindings)), bindings)
+                .getCatalog();
         List<Reference> dropped = bindings.references().stream()
                 .filter(key -> !key.declared()
                         && catalog.getTable(key.childId()).references().stream().noneMatch(key::hasSameEnds))

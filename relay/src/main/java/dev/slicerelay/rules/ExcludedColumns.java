@@ -14,10 +14,21 @@ final class ExcludedColumns {
     private final Map<ColumnId, Origin> origins = new HashMap<>();
     private final Map<Long, Integer> tableLines = new HashMap<>();
     private final Set<ColumnId> requiredColumns = new HashSet<>();
+    private final Set<ColumnId> withheldColumns = new HashSet<>();
 
     /** Excludes a column. {@code fix} tells an operator how to include it. */
     void addColumn(SourceTable table, int columnId, int line, String fix) {
         origins.putIfAbsent(new ColumnId(table.id(), columnId), new Origin(line, fix));
+    }
+
+    /** Excludes a column until init approves it. */
+    void withholdColumn(SourceTable table, int columnId, int line) {
+        addColumn(table, columnId, line, "it is new in a table with exclusions, so run \"slicerelay init\" to send it");
+        withheldColumns.add(new ColumnId(table.id(), columnId));
+    }
+
+    boolean isAnyWithheld(long tableId, List<Integer> columnIds) {
+        return columnIds.stream().anyMatch(columnId -> withheldColumns.contains(new ColumnId(tableId, columnId)));
     }
 
     void addTable(SourceTable table, int line) {

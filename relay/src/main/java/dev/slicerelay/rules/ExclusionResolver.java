@@ -28,6 +28,7 @@ final class ExclusionResolver {
     private final List<FormerExclusion> formerExclusions = new ArrayList<>();
     private final List<IncludedColumn> formerlyOmittedColumns = new ArrayList<>();
     private final TableExclusions tableExclusions;
+    private final ColumnApprovals approvals;
 
     /** A column that the include_columns of {@code tableName} lists. */
     private record IncludedColumn(Name tableName, TableColumn target) {}
@@ -35,7 +36,9 @@ final class ExclusionResolver {
     /** A column that {@code name} covered before this init. */
     private record FormerExclusion(Name tableName, Name name, TableColumn target, BoundExclusion binding) {}
 
-    ExclusionResolver(NameResolver resolver, Identities identities, Bindings previousBindings) {
+    ExclusionResolver(
+            NameResolver resolver, Identities identities, Bindings previousBindings, ColumnApprovals approvals) {
+        this.approvals = approvals;
         this.previousBindings = previousBindings;
         this.resolver = resolver;
         this.identities = identities;
@@ -56,6 +59,9 @@ final class ExclusionResolver {
                         tableName, resolver.resolveUnlessDropped(tableName).map(_ -> requireBaseTable(exclusion)));
             case EXCLUDE_COLUMNS -> {
                 SourceTable table = requireBaseTable(exclusion);
+                if (!exclusion.columns().isEmpty()) {
+                    approvals.addTable(table, tableName.line());
+                }
                 exclusion.columns().forEach(name -> refusals.runStep(() -> excludeColumn(tableName, table, name)));
             }
             case INCLUDE_COLUMNS -> excludeOtherColumns(exclusion, requireBaseTable(exclusion), refusals);
@@ -111,6 +117,7 @@ final class ExclusionResolver {
                         .flatMap(column -> column)
                         .stream())
                 .collect(Collectors.toSet());
+        approvals.addAllowlistedTable(table);
         Name tableName = exclusion.table();
         BoundExclusion binding = BoundExclusion.createEmpty();
         List<TableColumn> targets = new ArrayList<>();
@@ -213,10 +220,14 @@ final class ExclusionResolver {
                     .filter(target -> target.table().id() == table.id())
                     .map(target -> target.column().name())
                     .findFirst();
-            binding.names()
-                    .add(table.findColumn(name)
-                            .orElseThrow(() -> resolver.createUnknownColumnError(table, name, newName))
-                            .name());
+            Optional<SourceColumn> column = table.findColumn(name);
+            if (column.isEmpty() && newName.isPresent()) {
+                throw resolver.createUnknownColumnError(table, name, newName);
+            }
+            if (column.isEmpty()) {
+                approvals.addMissingColumn(table, name, previous.isPresent());
+            }
+            binding.names().add(column.map(SourceColumn::name).orElse(name.text()));
             Stream.concat(
                             previousTargets.stream(),
                             previous.stream().flatMap(earlier -> TableColumn.findColumns(table, earlier.names())))
@@ -239,6 +250,7 @@ final class ExclusionResolver {
         }
         for (TableColumn target : targets) {
             excluded.addColumn(target.table(), target.column().id(), name.line(), "remove it from exclude_columns");
+            approvals.addTable(target.table(), name.line());
             binding.addAttribute(identities, target);
             if (target.table().id() == table.id()) {
                 binding.names().add(target.column().name());

@@ -34,15 +34,12 @@ final class FollowedKeys {
                 .toList();
     }
 
-    /** Excludes each column that is not among {@code deliveredTables} and references a table that awaits init, unless a key needs it. */
-    void withholdNewReferences(List<DeliveredTable> deliveredTables, int line) {
+    /** Excludes each column that is not delivered under {@code previous} and references a table that awaits init, unless a key needs it. */
+    void withholdNewReferences(Bindings previous, int line) {
         for (Reference key : keysAwaitingInit) {
             SourceTable child = catalog.getTable(key.childId());
             for (int columnId : key.childColumnIds()) {
-                boolean isDelivered = deliveredTables.stream()
-                        .anyMatch(table ->
-                                table.id() == child.id() && table.columns().containsKey(columnId));
-                if (!isDelivered && canExclude(child, columnId)) {
+                if (!previous.isDelivered(child.id(), columnId) && canExclude(child, columnId)) {
                     excluded.addColumn(child, columnId, line, "run \"slicerelay init\"");
                 }
             }
@@ -77,7 +74,7 @@ final class FollowedKeys {
                 .collect(Collectors.groupingBy(Reference::childId));
         Map<Long, SourceTable> tables = new LinkedHashMap<>(catalog.tables());
         tables.replaceAll((id, table) -> table.withReferences(keysByChild.getOrDefault(id, List.of())));
-        return new Catalog(catalog.id(), tables);
+        return catalog.withTables(tables);
     }
 
     /** Returns whether the child has the columns of {@code key}, and the parent has a unique key on the referenced ones. */
@@ -126,10 +123,11 @@ final class FollowedKeys {
         }
     }
 
-    /** Returns false if the rules file says that {@code key} brings no parent. */
+    /** Returns false if the rules file says that {@code key} brings no parent, or one of its columns awaits init. */
     boolean isIncluded(Reference key) {
         return declared.isFollowed(key)
                 && !excluded.containsTable(key.parentId())
+                && !excluded.isAnyWithheld(key.parentId(), key.parentColumnIds())
                 && excluded.areIncluded(catalog.getTable(key.childId()), key.childColumnIds());
     }
 }

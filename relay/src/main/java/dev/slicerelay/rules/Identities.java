@@ -66,7 +66,7 @@ final class Identities {
             long id = getRelationIdentity(table.id()).id();
             tables.put(id, table.translateIds(this::getRelationIdentity, getPreviousKey(id)));
         }
-        catalog = new Catalog(source.id(), tables);
+        catalog = source.withTables(tables);
     }
 
     /** Returns the catalog with the ids that this class assigns. */

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 
 /** A table name, column name or key as written in the rules file, with its line. */
 record Name(String text, int line) {
+    private static final int MAX_MISSPELLING_DISTANCE = 2;
 
     /** Returns the candidate with exactly this name, or else the only one that matches case-insensitively. */
     <T> Optional<T> findMatch(Collection<T> candidates, Function<T, String> getName) {
@@ -38,6 +39,12 @@ record Name(String text, int line) {
                 .min(Comparator.comparingInt(name -> computeEditDistance(folded, name.toLowerCase(Locale.ROOT))))
                 .map(name -> "; the nearest valid name is \"" + name + "\"")
                 .orElse("");
+    }
+
+    /** Returns whether this name could be a misspelling of {@code other}. */
+    boolean resembles(String other) {
+        return computeEditDistance(text.toLowerCase(Locale.ROOT), other.toLowerCase(Locale.ROOT))
+                <= MAX_MISSPELLING_DISTANCE;
     }
 
     private static int computeEditDistance(String left, String right) {

@@ -64,7 +64,7 @@ final class NameResolver {
                         name,
                         "table \"" + name.text() + "\" does not exist",
                         findBoundTable(name).map(SourceTable::getDisplayName),
-                        catalog.tables().values().stream().map(SourceTable::getDisplayName)));
+                        catalog.allNames().stream().map(TableIdentity.QualifiedName::formatDisplayName)));
     }
 
     SourceColumn resolveColumn(Name tableName, Name name) {

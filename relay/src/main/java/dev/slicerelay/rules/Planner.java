@@ -81,7 +81,7 @@ public final class Planner {
                 .stream()
                         .gather(Gatherers.mapConcurrent(SAMPLE_SIZE, this::planOffice))
                         .toList();
-        Catalog catalog = CatalogReader.readCatalog(connection);
+        Catalog catalog = CatalogReader.readWholeCatalogIfSmall(connection, CatalogScope.fromSchema(proposed.schema()));
         return new RulesPlan(
                 offices.getDisplayName(),
                 allIds.size(),

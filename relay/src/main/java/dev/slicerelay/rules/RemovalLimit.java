@@ -24,6 +24,10 @@ public final class RemovalLimit {
         return Bindings.parseJson(bindings).maxRemovalPercents();
     }
 
+    Name getTable() {
+        return table;
+    }
+
     void bindTable(NameResolver resolver, SchemaBuilder builder, Bindings bindings) {
         // The limit of a dropped table must still stop its removal from the offices.
         resolver.getInstalledRemovalLimits().forEach(bindings.maxRemovalPercents()::putIfAbsent);

@@ -40,6 +40,7 @@ public final class RulesCompiler {
     private final NameResolver resolver;
     private final ExclusionResolver exclusions;
     private final ExcludedColumns excluded;
+    private final ColumnApprovals approvals;
     private final Map<Long, Integer> ruleLines = new HashMap<>();
     private final SchemaBuilder builder;
     private final DeclaredReferences declared;
@@ -67,7 +68,8 @@ public final class RulesCompiler {
             throw new ConfigurationException(
                     "an earlier release installed the rules; run: slicerelay init --source URL --rules FILE");
         }
-        identities = new Identities(CatalogReader.readCatalog(connection), previous);
+        identities =
+                new Identities(CatalogReader.readCatalog(connection, CatalogScope.fromRules(file, previous)), previous);
         current = createBindings(followsBindings);
         resolver = new NameResolver(identities.getCatalog(), previous, current, followsBindings);
         whereCompiler =
@@ -79,18 +81,20 @@ public final class RulesCompiler {
                 entries.add(entry);
             });
         }
-        exclusions = new ExclusionResolver(resolver, identities, previous);
+        approvals = new ColumnApprovals(identities, previous, current, followsBindings);
+        exclusions = new ExclusionResolver(resolver, identities, previous, approvals);
         excluded = exclusions.resolveExclusions(file.getExclusions(), refusals);
         ruleLines.forEach((id, line) -> refusals.runStep(
                 () -> excluded.requireTableIncluded(identities.getCatalog().getTable(id), line)));
         declared = new DeclaredReferences(resolver, identities, previous);
         declared.resolveEntries(file.getReferences(), this::isApproved, refusals);
         followedKeys = new FollowedKeys(identities, declared, excluded, this::isApproved);
+        approvals.requireMissingColumnsUnambiguous(excluded, resolver, refusals);
+        approvals.withholdNewColumns(excluded);
         if (followsBindings) {
             refusals.requireNone();
             followedKeys.requireCounterparts(previous.references());
-            followedKeys.withholdNewReferences(
-                    previous.deliveredTables(), file.getOfficesTable().line());
+            followedKeys.withholdNewReferences(previous, file.getOfficesTable().line());
         }
         Catalog catalog = retainsKeys ? followedKeys.retainKeys(previous.references()) : followedKeys.filterCatalog();
         TableValidator validator = new TableValidator(
@@ -111,17 +115,19 @@ public final class RulesCompiler {
         if (followsBindings) {
             builder.getTableIds().stream().filter(previous::hasSourceKey).forEach(validator::requireKey);
         }
-        officeId = offices.flatMap(table -> refusals.tryStep(() -> new TableColumn(
-                        table,
-                        validator.getOfficeIdColumn(
-                                table, file.getOfficesTable().line()))))
-                .orElse(null);
+        officeId = offices.flatMap(table -> findOfficeId(table, validator)).orElse(null);
+    }
+
+    private Optional<TableColumn> findOfficeId(SourceTable offices, TableValidator validator) {
+        int line = file.getOfficesTable().line();
+        return refusals.tryStep(() -> new TableColumn(offices, validator.getOfficeIdColumn(offices, line)));
     }
 
     private Bindings createBindings(boolean followsBindings) throws SQLException {
         Bindings empty = Bindings.createEmpty(identities.getCatalog().id(), 0);
         if (followsBindings) {
-            return empty.withCurrency(previous.moneyFractionDigits(), previous.currencyOrigin());
+            return empty.withVersionOf(previous)
+                    .withCurrency(previous.moneyFractionDigits(), previous.currencyOrigin());
         }
         SourceCurrency.SessionDefault currency = SourceCurrency.readSessionDefault(connection);
         return empty.withCurrency(currency.fractionDigits(), currency.origin());
@@ -199,6 +205,7 @@ public final class RulesCompiler {
                         .map(TableIdentity.QualifiedName::name)
                         .toList(),
                 followedKeys.listTablesAwaitingInit(builder.getTableIds()),
+                approvals.listColumnsAwaitingInit(table -> builder.getTableIndex(table) >= 0),
                 excluded.getTableIds());
     }
 
@@ -317,6 +324,10 @@ public final class RulesCompiler {
         excluded.requireTableIncluded(source, entry.line());
         excluded.requireIncluded(
                 resolver.resolveTable(child), key.childColumnIds(), "the rule on line " + entry.line());
+        if (excluded.isAnyWithheld(key.parentId(), key.parentColumnIds())) {
+            excluded.requireIncluded(
+                    resolver.resolveTable(parent), key.parentColumnIds(), "the rule on line " + entry.line());
+        }
         declared.requireFollowed(key, entry.line());
         int index = builder.getForeignKeyIndex(key);
         // A rule with an unknown table may be the one that is meant to select those rows.

@@ -5,15 +5,21 @@ import dev.slicerelay.model.ConfigurationException;
 /** A rules file that is malformed or does not fit the source's catalog. */
 sealed class RulesException extends ConfigurationException permits RenumberedOfficesException {
     private final int line;
+    private final String description;
 
     RulesException(int line, String message) {
         super("rules file, line " + line + ": " + message);
         this.line = line;
+        description = message;
     }
 
     RulesException(int line, String message, Throwable cause) {
         this(line, message);
         initCause(cause);
+    }
+
+    RulesException withSuffix(String suffix) {
+        return new RulesException(line, description + suffix);
     }
 
     int getLine() {

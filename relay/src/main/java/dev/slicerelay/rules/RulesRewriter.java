@@ -34,7 +34,8 @@ public final class RulesRewriter {
 
     private RulesRewriter(Connection connection, Bindings bindings, YamlEditor editor) throws SQLException {
         this.editor = editor;
-        identities = new Identities(CatalogReader.readCatalog(connection), bindings);
+        identities =
+                new Identities(CatalogReader.readCatalog(connection, CatalogScope.fromBindings(bindings)), bindings);
         labels = new InstalledLabels(connection, bindings, identities);
         boundNames = new NameResolver(identities.getCatalog(), bindings, Bindings.createEmpty(0, 0), true);
         currentNames = new NameResolver(identities.getCatalog(), bindings, Bindings.createEmpty(0, 0), false);

@@ -28,7 +28,7 @@ final class SourceRelations {
     SourceRelations(Connection connection, Schema schema) throws SQLException {
         this.connection = connection;
         this.schema = schema;
-        Catalog catalog = CatalogReader.readCatalog(connection);
+        Catalog catalog = CatalogReader.readCatalog(connection, CatalogScope.fromSchema(schema));
         for (Table table : schema.tables()) {
             sourceTables.add(catalog.findTable(table).orElseThrow(() -> createChangeError(table)));
             virtualColumns.add(VirtualColumns.readColumns(connection, table));

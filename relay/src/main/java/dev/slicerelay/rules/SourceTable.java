@@ -107,11 +107,11 @@ record SourceTable(
     }
 
     String getDisplayName() {
-        return namespace.equals("public") ? name : getQualifiedName();
+        return new TableIdentity.QualifiedName(namespace, name).formatDisplayName();
     }
 
     String getQualifiedName() {
-        return namespace + "." + name;
+        return new TableIdentity.QualifiedName(namespace, name).formatQualifiedName();
     }
 
     String getSqlName() {

@@ -48,7 +48,15 @@ public record TableIdentity(
     }
 
     /** A table's name with its schema. */
-    public record QualifiedName(String namespace, String name) {}
+    public record QualifiedName(String namespace, String name) {
+        String formatQualifiedName() {
+            return namespace + "." + name;
+        }
+
+        String formatDisplayName() {
+            return namespace.equals("public") ? name : formatQualifiedName();
+        }
+    }
 
     /** A column, with {@code names} in the same order as those of a table. */
     public record ColumnIdentity(int id, int attributeNumber, List<String> names) {}

@@ -1,32 +1,36 @@
--- The columns of all user tables except partitions, with domains resolved to their base types.
--- Object ids below 16384 belong to the system.
-WITH RECURSIVE resolved(table_id, number, type_id, modifier) AS (
+-- The columns of the given tables except partitions, with domains resolved to their base types.
+WITH RECURSIVE root AS MATERIALIZED (
+    SELECT oid, relkind FROM pg_class WHERE oid = ANY (?::bigint[]::oid[]) AND relkind IN ('r', 'p') AND NOT relispartition
+), resolved(table_id, number, type_id, modifier) AS (
     SELECT a.attrelid, a.attnum, a.atttypid, a.atttypmod
-    FROM pg_class c
-    JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
-    WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND c.oid >= 16384
+    FROM pg_attribute a
+    WHERE a.attrelid = ANY (ARRAY(SELECT oid FROM root)) AND a.attnum > 0 AND NOT a.attisdropped
     UNION ALL
     SELECT r.table_id, r.number, t.typbasetype, t.typtypmod
     FROM resolved r
     JOIN pg_type t ON t.oid = r.type_id AND t.typtype = 'd'
 ), partition(root_id, id) AS (
-    SELECT oid, oid FROM pg_class WHERE relkind = 'p' AND NOT relispartition
+    SELECT oid, oid FROM root WHERE relkind = 'p'
     UNION ALL SELECT root_id, inhrelid FROM partition JOIN pg_inherits ON inhparent = id
 ), partition_value AS MATERIALIZED (
     SELECT DISTINCT ON (root_id, attname) root_id, attname, attmissingval
     FROM partition JOIN pg_attribute ON attrelid = id AND atthasmissing ORDER BY root_id, attname, id
-), part(type_id, part_id) AS MATERIALIZED (
-    SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
-    UNION ALL SELECT oid, typelem FROM pg_type WHERE typelem <> 0
-    UNION ALL SELECT c.reltype, a.atttypid FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid
-        WHERE c.reltype <> 0 AND a.attnum > 0
-    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
-), special_type(id, part_name) AS (
-    -- The types of each SourceType.Part, and those that contain one.
-    SELECT oid, 'OBJECT_NAME' FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem$)'
-    UNION SELECT oid, 'LARGE_OBJECT' FROM pg_type WHERE typname = 'lo' AND typbasetype = 'oid'::regtype
-    UNION SELECT 'money'::regtype::oid, 'MONEY'
-    UNION SELECT type_id, part_name FROM part JOIN special_type ON id = part_id
+), part(type_id, part_id) AS (
+    SELECT DISTINCT type_id, type_id FROM resolved
+    UNION
+    SELECT type_id, next.id FROM part JOIN pg_type t ON t.oid = part_id, LATERAL (
+        SELECT t.typbasetype UNION ALL SELECT t.typelem
+        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
+    ) next(id)
+    WHERE next.id <> 0
+), special_type(id, part_name) AS MATERIALIZED (
+    -- The types that are or contain each SourceType.Part.
+    SELECT type_id, part_name FROM part JOIN pg_type t ON t.oid = part_id, LATERAL (
+        SELECT 'OBJECT_NAME' WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem$)'
+        UNION ALL SELECT 'LARGE_OBJECT' WHERE typname = 'lo' AND typbasetype = 'oid'::regtype
+        UNION ALL SELECT 'MONEY' WHERE t.oid = 'money'::regtype
+    ) special(part_name)
 )
 SELECT r.table_id, r.number, a.attname, r.modifier,
        format_type(t.oid, -1) AS type_name,
@@ -42,7 +46,7 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
        t.oid = 'bpchar'::regtype AND r.modifier > 0 AND getdatabaseencoding() = 'SQL_ASCII' AS pads_bytes,
        t.typtype = 'c' AS composite,
     t.typtype = 'b' AND t.typname = 'citext' AS is_citext,
-       ARRAY(SELECT part_name FROM special_type WHERE id = a.atttypid) AS parts,
+       ARRAY(SELECT DISTINCT part_name FROM special_type WHERE id = a.atttypid) AS parts,
        CASE WHEN t.typtype = 'e'
            THEN ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
            ELSE ARRAY[]::text[]

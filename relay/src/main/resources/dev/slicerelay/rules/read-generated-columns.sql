@@ -5,3 +5,4 @@ JOIN pg_attribute generated ON generated.attrelid = adrelid AND generated.attnum
 JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = expression.oid
     AND refclassid = 'pg_class'::regclass AND refobjid = adrelid AND refobjsubid <> adnum
 JOIN pg_attribute input ON input.attrelid = adrelid AND input.attnum = refobjsubid
+WHERE adrelid = ANY (?::bigint[]::oid[])

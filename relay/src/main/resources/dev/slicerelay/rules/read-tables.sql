@@ -1,6 +1,6 @@
--- Every relation that a rules file could name, with the root of its partition tree.
+-- Those of the given relations that a rules file could name, with the root of each partition tree.
 WITH RECURSIVE tree(id, root_id) AS (
-    SELECT oid, oid FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
+    SELECT oid, oid FROM pg_class WHERE oid = ANY (?::bigint[]::oid[]) AND relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
     UNION ALL
     SELECT i.inhrelid, tree.root_id
     FROM tree
@@ -18,8 +18,9 @@ SELECT tree.id, tree.root_id, n.nspname, c.relname,
            SELECT inhparent FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid AND child.relpersistence <> 't'
        ) AS inherited,
        -- The column conperiod exists from PostgreSQL 18.
-       c.oid IN (
-           SELECT conrelid FROM pg_constraint k WHERE contype = 'f' AND (to_jsonb(k) ->> 'conperiod')::boolean
+       EXISTS (
+           SELECT FROM pg_constraint k
+           WHERE conrelid = c.oid AND contype = 'f' AND conparentid = 0 AND (to_jsonb(k) ->> 'conperiod')::boolean OFFSET 0
        ) AS temporal_reference,
        -- A partition is read through its root if necessary, so only the creation of its capture trigger needs its owner.
        pg_has_role(c.relowner, 'USAGE') OR c.relispartition AND EXISTS (

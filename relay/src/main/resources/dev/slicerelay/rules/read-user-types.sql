@@ -1,9 +1,9 @@
--- The columns whose values or array elements have an enum or extension type, directly or through domains.
+-- The given tables' columns whose values or array elements have an enum or extension type, directly or through domains.
 WITH RECURSIVE resolved(table_id, number, type_id, modifier, is_array) AS (
     SELECT a.attrelid, a.attnum, a.atttypid, a.atttypmod, false
     FROM pg_class c
     JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND a.atttypid >= 16384
-    WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND c.oid >= 16384
+    WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND c.oid = ANY (?::bigint[]::oid[])
     UNION ALL
     SELECT table_id, number, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
         CASE typtype WHEN 'd' THEN typtypmod ELSE modifier END, is_array OR typtype <> 'd'

@@ -203,7 +203,8 @@ final class NameFollowingTest {
                 """))
                 .hasMessageContaining("excluded column \"cost\" has no certain counterpart");
         applyMigration("ALTER TABLE product RENAME new_cost TO cost");
-        assertThat(getColumnNames("product")).containsExactly("id", "weight");
+        assertThat(getColumnNames("product")).containsExactly("id");
+        assertThat(installed.columnsAwaitingInit()).containsExactly("product.weight");
     }
 
     @Test
@@ -246,7 +247,8 @@ final class NameFollowingTest {
     void sendsColumnGeneratedFromExcludedOneOnlyIfChosen() throws SQLException {
         applyMigration(
                 "ALTER TABLE product ADD margin int GENERATED ALWAYS AS (100 - cost) STORED, ADD code int GENERATED ALWAYS AS (id + 1) STORED");
-        assertThat(getColumnNames("product")).containsExactly("id", "label", "code");
+        assertThat(getColumnNames("product")).containsExactly("id", "label");
+        assertThat(installed.columnsAwaitingInit()).containsExactly("product.code");
         runInit(RULES);
         applyMigration("ALTER TABLE product ALTER margin DROP EXPRESSION");
         assertThat(getColumnNames("product")).containsExactly("id", "label", "code");

@@ -163,7 +163,7 @@ final class RulesCompilerTest {
 
     @Test
     void omitsFormerDefaultFromSchema() throws SQLException {
-        Definition definition = recompileAfter("""
+        fixture.executeScript("""
         ALTER TABLE product ADD kept varchar(9) DEFAULT 'it''s', ADD offset_count int DEFAULT -7, ADD size int DEFAULT 7,
             ADD dropped text DEFAULT 'secret', ADD replaced int DEFAULT 1234, ADD zero int DEFAULT 0,
             ADD stamp timestamptz DEFAULT '2001-02-03';
@@ -171,7 +171,7 @@ final class RulesCompilerTest {
         ALTER TABLE product ALTER dropped DROP DEFAULT, ALTER replaced SET DEFAULT 12345, ALTER zero DROP DEFAULT
         """);
 
-        assertThat(getTable(definition, "product").columns())
+        assertThat(getTable(fixture.compileRules(RULES).definition(), "product").columns())
                 .extracting(Column::initialValue)
                 .containsExactly(null, null, "it's", "-7", "7", null, null, "0", null);
     }
@@ -267,8 +267,14 @@ final class RulesCompilerTest {
             ALTER TABLE product ADD a interval UNIQUE, ADD b interval REFERENCES product (a) | has type interval
             CREATE COLLATION folded (provider = icu, locale = 'und', deterministic = false); ALTER TABLE product ADD a text COLLATE folded UNIQUE, ADD b text COLLATE folded REFERENCES product (a) | nondeterministic collation folded
             """)
-    void refusesInexactSchemas(String script, String cause) {
-        assertThatThrownBy(() -> recompileAfter(script))
+    void refusesInexactSchemas(String script, String cause) throws SQLException {
+        // A new column of a table with exclusions would await init.
+        String rules = RULES.substring(0, RULES.indexOf("tables:"));
+        String bindings = fixture.compileRules(rules).bindings();
+        fixture.executeScript(script);
+
+        assertThatThrownBy(
+                        () -> RulesCompiler.compile(fixture.getConnection(), RulesFixture.parseRules(rules), bindings))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining(cause);
     }
@@ -305,7 +311,7 @@ final class RulesCompilerTest {
     @Test
     void followsRenamesIntoRestoredDatabase() throws SQLException {
         recompileAfter("""
-        ALTER TABLE product RENAME cost TO old_cost; ALTER TABLE product DROP price, ADD cost int, ADD label text;
+        ALTER TABLE product RENAME cost TO old_cost; ALTER TABLE product RENAME price TO label; ALTER TABLE product ADD cost int;
         ALTER TABLE account RENAME branch_id TO office_id; ALTER TABLE account RENAME TO customer
         """);
         try (RulesFixture restored = new RulesFixture()) {

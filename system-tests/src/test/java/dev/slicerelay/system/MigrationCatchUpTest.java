@@ -27,8 +27,8 @@ final class MigrationCatchUpTest {
                 """
             ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region;
             ALTER TABLE price ADD region_id int REFERENCES region;
-            ALTER TABLE product ADD tier int DEFAULT 1;
-            UPDATE product SET tier = NULL WHERE id < 50;
+            ALTER TABLE account ADD tier int DEFAULT 1;
+            UPDATE account SET tier = NULL WHERE id < 20;
             UPDATE price SET region_id = id % 30 WHERE id > 250
             """, "UPDATE account SET branch_id = 1 + id % 4 WHERE id < 8; INSERT INTO price VALUES (2, 3, 1, 5)");
         fixture.catchUpOfflineOffices();

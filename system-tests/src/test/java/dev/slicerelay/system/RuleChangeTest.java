@@ -64,8 +64,10 @@ final class RuleChangeTest {
         fixture.renameInOracle("[cost]", "[purchase_cost]");
         fixture.applyChanges(
                 "ALTER TABLE product RENAME cost TO purchase_cost; UPDATE product SET purchase_cost = 'confidential', weight = 0");
-        fixture.renameInOracle("[purchase_cost]", "[purchase_cost, cost]");
+        fixture.renameInOracle("[purchase_cost]", "[purchase_cost, cost, color]");
         fixture.applyChanges("ALTER TABLE product ADD cost text DEFAULT 'confidential', ADD color text");
+        assertThat(fixture.getBase().readJson("status").toString()).contains("Column product.color awaits init");
+        assertThat(readColumnNames(fixture.getOffices().getFirst(), "product")).doesNotContain("color");
         CommandResult staleInit = fixture.runWithRules(RULES, "init");
         assertThat(staleInit.exitStatus()).isEqualTo(2);
         assertThat(staleInit.stderr()).contains("line 3", "renamed to \"purchase_cost\"");

@@ -1,0 +1,69 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.rules.Bindings.BoundTable;
+import dev.slicerelay.rules.TableIdentity.QualifiedName;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The relations from which {@link CatalogReader} starts, so that the cost of a compilation does not depend on the source's other
+ * tables. A superset is harmless.
+ */
+final class CatalogScope {
+    private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<Long> relationIds = new HashSet<>();
+
+    private CatalogScope() {}
+
+    /** Covers each relation that {@code bindings} know, and each that has taken one of their names. */
+    static CatalogScope fromBindings(Bindings bindings) {
+        CatalogScope scope = new CatalogScope();
+        for (TableIdentity identity : bindings.identities()) {
+            scope.relationIds.add(identity.relationId());
+            identity.names().forEach(name -> scope.names.add(name.formatQualifiedName()));
+        }
+        scope.names.addAll(bindings.tables().keySet());
+        for (BoundTable table : bindings.tables().values()) {
+            // Version 1 identifies a table by its object id.
+            scope.relationIds.add(table.id());
+            scope.relationIds.addAll(table.excludedTables().keySet());
+            scope.names.addAll(table.excludedTables().values());
+            table.exclusions().values().forEach(exclusion -> {
+                exclusion.attributes().forEach(attribute -> scope.relationIds.add(attribute.relationId()));
+                scope.names.addAll(exclusion.namesByTable().keySet());
+            });
+        }
+        return scope;
+    }
+
+    /** As {@link #fromBindings}, with the relations that {@code file} names. */
+    static CatalogScope fromRules(RulesFile file, Bindings bindings) {
+        CatalogScope scope = fromBindings(bindings);
+        Stream.of(
+                        Stream.of(file.getOfficesTable()),
+                        file.getEntries().stream().flatMap(entry -> Stream.of(entry.table(), entry.argument())),
+                        file.getReferences().stream()
+                                .flatMap(entry ->
+                                        Stream.concat(Stream.of(entry.table()), Stream.ofNullable(entry.parent()))),
+                        file.getExclusions().stream().map(RulesFile.Exclusion::table),
+                        file.getRemovalLimits().stream().map(RemovalLimit::getTable))
+                .flatMap(tableNames -> tableNames)
+                .forEach(name -> scope.names.add(name.text()));
+        return scope;
+    }
+
+    static CatalogScope fromSchema(Schema schema) {
+        CatalogScope scope = new CatalogScope();
+        schema.tables().forEach(table -> scope.names.add(table.getDisplayName()));
+        return scope;
+    }
+
+    boolean containsRelation(long relationId, QualifiedName name) {
+        return relationIds.contains(relationId)
+                || names.contains(name.formatDisplayName())
+                || names.contains(name.formatQualifiedName());
+    }
+}

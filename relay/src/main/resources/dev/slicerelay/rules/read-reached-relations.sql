@@ -1,0 +1,20 @@
+-- The given relations, with their partition trees, their inheritance parents and the tables that they reference, recursively.
+-- The catalog functions for partitions would lock them, and would not use the snapshot.
+WITH RECURSIVE reached(id) AS (
+    SELECT unnest(?::bigint[]::oid[])
+    UNION
+    SELECT next.id FROM reached, LATERAL (
+        SELECT confrelid FROM pg_constraint WHERE conrelid = reached.id AND contype = 'f' AND conparentid = 0
+        UNION ALL SELECT inhparent FROM pg_inherits WHERE inhrelid = reached.id
+        UNION ALL SELECT inhrelid FROM pg_class JOIN pg_inherits ON inhparent = oid WHERE oid = reached.id AND relkind = 'p'
+    ) next(id)
+), referencing_column AS MATERIALIZED (
+    SELECT DISTINCT conrelid AS table_id, unnest(conkey) AS number FROM pg_constraint
+    WHERE conrelid = ANY (ARRAY(SELECT id FROM reached)) AND contype = 'f'
+)
+SELECT id FROM reached
+-- FollowedKeys withholds a new referencing column only if no table references it in turn.
+UNION SELECT conrelid FROM pg_constraint
+JOIN referencing_column ON confrelid = table_id AND number = ANY (confkey)
+WHERE contype = 'f' AND conparentid = 0
+    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisprimary AND number = ANY (indkey))
