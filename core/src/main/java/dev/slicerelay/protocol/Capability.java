@@ -6,5 +6,8 @@ package dev.slicerelay.protocol;
  */
 public enum Capability {
     /** The office uses {@link Message.ComparedKeys}. */
-    COMPARED_KEYS
+    COMPARED_KEYS,
+
+    /** The office evaluates every part of {@link Message.RemovalLimits}, in every way of applying a delivery. */
+    REMOVAL_CHECK,
 }

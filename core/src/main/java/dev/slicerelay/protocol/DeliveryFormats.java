@@ -56,13 +56,22 @@ final class DeliveryFormats {
             new MessageFormat<>(
                     24,
                     RemovalLimits.class,
-                    (m, output) -> output.writeRecords(m.limits(), DeliveryFormats::writeLimit),
-                    input -> new RemovalLimits(input.readRecords(DeliveryFormats::readLimit))),
+                    (m, output) -> output.writeRecords(m.limits(), DeliveryFormats::writeLimit)
+                            .writeTagged(1, m.removedTableIds()),
+                    input -> new RemovalLimits(
+                            input.readRecords(DeliveryFormats::readLimit),
+                            input.readTagged(1, field -> field.readList(FieldReader::readLong))
+                                    .orElse(List.of()))),
             new MessageFormat<>(
                     25,
                     RemovalRefused.class,
-                    (m, output) -> output.writeFields(m.table(), m.removedCount(), m.rowCount()),
-                    input -> new RemovalRefused(input.readInt(), input.readLong(), input.readLong())));
+                    (m, output) -> output.writeFields(m.table(), m.removedCount(), m.rowCount())
+                            .writeTagged(1, m.removedTableName()),
+                    input -> new RemovalRefused(
+                            input.readInt(),
+                            input.readLong(),
+                            input.readLong(),
+                            input.readTagged(1, FieldReader::readString).orElse(null))));
 
     private DeliveryFormats() {}
 
@@ -91,10 +100,24 @@ final class DeliveryFormats {
     }
 
     private static void writeLimit(TableLimit limit, FieldWriter output) {
-        output.writeFields(limit.table(), Double.doubleToRawLongBits(limit.maxPercent()));
+        output.writeFields(limit.table(), Double.doubleToRawLongBits(limit.maxPercent()))
+                .writeTagged(1, limit.changes(), DeliveryFormats::writeChanges)
+                .writeTagged(2, limit.changesAfterResume(), DeliveryFormats::writeChanges);
     }
 
     private static TableLimit readLimit(FieldReader input) {
-        return new TableLimit(input.readInt(), Double.longBitsToDouble(input.readLong()));
+        return new TableLimit(
+                input.readInt(),
+                Double.longBitsToDouble(input.readLong()),
+                input.readTagged(1, DeliveryFormats::readChanges).orElse(null),
+                input.readTagged(2, DeliveryFormats::readChanges).orElse(null));
+    }
+
+    private static void writeChanges(TableLimit.RowChanges changes, FieldWriter output) {
+        output.writeFields(changes.deleteCount(), changes.insertCount());
+    }
+
+    private static TableLimit.RowChanges readChanges(FieldReader input) {
+        return new TableLimit.RowChanges(input.readLong(), input.readLong());
     }
 }

@@ -214,11 +214,25 @@ public sealed interface Message {
         }
     }
 
-    /** Precedes the Commit of a delivery that exceeds one of {@code limits} if the office lacks or refuses enough rows. */
-    record RemovalLimits(List<TableLimit> limits) implements Message {}
+    /**
+     * Precedes the Commit of a delivery that may shrink a table with a limit.
+     *
+     * @param removedTableIds the tables that the delivery's migration may remove only if they are empty
+     */
+    record RemovalLimits(List<TableLimit> limits, List<Long> removedTableIds) implements Message {
+        public static final RemovalLimits NONE = new RemovalLimits(List.of(), List.of());
+    }
 
-    /** Replaces {@link Ack} if the delivery was rolled back, because it removed {@code removedCount} of {@code rowCount} rows. */
-    record RemovalRefused(int table, long removedCount, long rowCount) implements Message {}
+    /**
+     * Replaces {@link Ack} if the delivery was rolled back, because it removed {@code removedCount} of {@code rowCount} rows.
+     *
+     * @param removedTableName replaces {@code table} if the delivery's schema lacks the table
+     */
+    record RemovalRefused(
+            int table,
+            long removedCount,
+            long rowCount,
+            @Nullable String removedTableName) implements Message {}
 
     /** Confirms that a delivery is durable. An office that fails to apply one closes the connection instead. */
     record Ack(OfficeReport report) implements Message {}

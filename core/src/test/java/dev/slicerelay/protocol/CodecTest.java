@@ -179,8 +179,14 @@ class CodecTest {
                 new Message.ChunkPrefix(Integer.MAX_VALUE, random.nextInt(Integer.MAX_VALUE), "digest"),
                 new Message.ChunkContinuation(),
                 new Message.ComparedKeys(KeyComparisons.NONE),
-                new Message.RemovalLimits(List.of(new TableLimit(3, 12.5), new TableLimit(0, 0))),
-                new Message.RemovalRefused(3, 80, 100),
+                new Message.RemovalLimits(
+                        List.of(
+                                new TableLimit(
+                                        3, 12.5, new TableLimit.RowChanges(9, 2), new TableLimit.RowChanges(4, 1)),
+                                new TableLimit(0, 0, null, null)),
+                        List.of(1L << 40)),
+                new Message.RemovalRefused(3, 80, 100, null),
+                new Message.RemovalRefused(0, 3, 3, "unit"),
                 new Message.Commit(position),
                 new Message.Commit(position, true));
     }

@@ -10,9 +10,7 @@ import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.PartialChunk;
-import dev.slicerelay.protocol.TableLimit;
 import java.time.Instant;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -94,7 +92,7 @@ final class DeliveryReceiver {
     }
 
     void beginDelivery(Message.Begin begin, Schema schema) {
-        setRemovalLimits(List.of());
+        setRemovalLimits(Message.RemovalLimits.NONE);
         if (begin.firstChunkIndex() == 0) {
             spool.clear();
             spool.checkUsableSpace(begin.expectedRowCount());
@@ -116,7 +114,7 @@ final class DeliveryReceiver {
     }
 
     /** Cancels a {@link StreamingApply}, whose transaction has not counted the rows. */
-    void setRemovalLimits(List<TableLimit> limits) {
+    void setRemovalLimits(Message.RemovalLimits limits) {
         cancelStreaming();
         database.setRemovalLimits(limits);
     }

@@ -258,8 +258,7 @@ public final class OfficeSession implements AutoCloseable {
             case Message.Chunk chunk
             when receiver.isReceiving()
                     && chunk.table() < requireWelcomed().schema().tables().size() -> receiver.receiveChunk(chunk);
-            case Message.RemovalLimits removal
-            when receiver.isReceiving() -> receiver.setRemovalLimits(removal.limits());
+            case Message.RemovalLimits removal when receiver.isReceiving() -> receiver.setRemovalLimits(removal);
             case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit);
             case Message.FreshnessCheck(long sentMillis)
             when !receiver.isReceiving() -> {

@@ -117,9 +117,10 @@ public final class PauseStore {
         try {
             Horizons.appendHorizon(source);
         } catch (ConfigurationException | SQLException _) {
-            // Capture is blocked. The latest horizon has every removal that has paused an office.
+            // Capture is blocked, so no horizon separates the permitted removals from later ones. They pause the office
+            // again.
             try (Connection connection = source.getConnection()) {
-                changePolicy(connection, "lower-resume-horizons.sql");
+                changePolicy(connection, "withdraw-removal-permits.sql");
             }
         }
     }

@@ -2,21 +2,14 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.protocol.OfficeReport;
-import java.util.function.Supplier;
 
 /** Wires the delivery loop of an admitted office to the collaborators that all sessions share. Thread-safe. */
 final class DeliveryLoopFactory {
     /** An id whose slice is always empty, because PostgreSQL text cannot contain NUL. */
     private static final String NO_OFFICE_ID = "\0";
 
-    private final DeliveryRuntime runtime;
-    private final DeliveryOptions options;
-    private final SessionObserver observer;
-    private final HorizonWaiters horizonWaiters;
+    private final DeliveryServices services;
     private final AuditBudget auditBudget;
-    private final Readiness readiness;
-    private final TransferSchedulers schedulers;
     private final LargeRowBudget largeRowBudget;
     private volatile PolicyState policyState = PolicyState.fromPolicy(DeliveryPolicy.UNRESTRICTED);
 
@@ -27,14 +20,10 @@ final class DeliveryLoopFactory {
             HorizonWaiters horizonWaiters,
             AuditBudget auditBudget,
             Readiness readiness) {
-        this.runtime = runtime;
-        this.options = options;
-        this.observer = observer;
-        this.horizonWaiters = horizonWaiters;
+        services = new DeliveryServices(
+                runtime, options, observer, horizonWaiters, new TransferSchedulers(options.turnCount()), readiness);
         this.auditBudget = auditBudget;
-        this.readiness = readiness;
         largeRowBudget = new LargeRowBudget(options.largeRowBytes());
-        schedulers = new TransferSchedulers(options.turnCount());
     }
 
     void setPolicy(DeliveryPolicy next, long horizon) {
@@ -53,36 +42,35 @@ final class DeliveryLoopFactory {
         policyState = PolicyState.fromPolicy(policy);
     }
 
-    DeliveryLoop createLoop(
-            Link link,
-            SessionExecutor executor,
-            Ledger ledger,
-            SessionSchema schema,
-            String officeId,
-            Grant grant,
-            Supplier<OfficeReport> latestReport) {
-
-        boolean restricted = grant.scope() != Grant.Scope.SLICE;
-        return new DeliveryLoop(
-                runtime,
-                options,
-                observer,
-                horizonWaiters,
-                schedulers,
-                link,
-                executor,
+    DeliveryLoop createLoop(OfficeConnection office, Ledger ledger, SessionSchema schema) {
+        DeliveryRuntime runtime = services.runtime();
+        DeliveryOptions options = services.options();
+        String officeId = office.getOfficeId();
+        boolean restricted = office.grant().scope() != Grant.Scope.SLICE;
+        SessionSlice slice = new SessionSlice(
                 ledger,
                 schema,
-                readiness,
+                services.readiness(),
                 served -> new DeliveryPlanner(
                         served,
                         new ChunkEncoder(served, options, largeRowBudget),
                         restricted ? NO_OFFICE_ID : officeId,
                         runtime::createId),
-                served -> restricted && served.getOfficeIds().contains(officeId),
-                new DeliveryGate(officeId, () -> policyState, latestReport, observer, grant),
+                served -> restricted && served.getOfficeIds().contains(officeId));
+        return new DeliveryLoop(
+                services,
+                office,
+                slice,
+                new DeliveryGate(officeId, () -> policyState, office.grant()),
                 new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(
-                        runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));
+                        runtime,
+                        options.auditInterval(),
+                        auditBudget,
+                        office.link(),
+                        office.executor(),
+                        ledger,
+                        officeId,
+                        office.latestReport()));
     }
 }

@@ -244,12 +244,11 @@ final class Session implements Link.Listener {
                 relayId,
                 Peer.LOCAL.negotiateWith(hello.peer())));
         link.flush();
-        DeliveryLoop loop =
-                loopFactory.createLoop(link, executor, ledger, schema, hello.officeId(), grant, () -> report);
+        DeliveryLoop loop = loopFactory.createLoop(
+                new OfficeConnection(link, executor, hello, grant, () -> report), ledger, schema);
         CompletableFuture<DeliveryWork> inheritedWork = suspendWork();
         enterState(new Serving(loop));
         loop.start(
-                hello,
                 slot.getAsInt(),
                 inHistory && slot.getAsInt() != Slices.NOT_FOUND && grant.allowsCatchUpFrom(position),
                 inheritedWork);
@@ -384,7 +383,7 @@ final class Session implements Link.Listener {
     private SessionStatus computeStatus() {
         long silenceMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - lastMessageNanos);
         if (state instanceof Serving serving) {
-            return serving.loop().getStatus(hello, report, silenceMillis);
+            return serving.loop().getStatus(report, silenceMillis);
         }
         return new SessionStatus(
                 hello.officeId(), hello.processId(), admissionPhase, report, Position.NONE, 0, silenceMillis, 0, 0, 0);

@@ -3,12 +3,14 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RowGroup;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.PartialChunk;
+import dev.slicerelay.protocol.TableLimit.RowChanges;
 import dev.slicerelay.store.memory.ParallelTasks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,22 +104,23 @@ final class Transfer implements AutoCloseable {
         return plans.getFirst().countUpserts();
     }
 
-    /** Returns how many rows fewer the office has in {@code table} after the commit. The transfer must not be stale. */
-    long countNetRemovals(int table) {
-        long tableId = ledger.getSchema().getTable(table).id();
-        return plans.stream().mapToLong(plan -> plan.countNetRemovals(table)).sum()
-                + filter.countOmittedInserts(table)
-                + discardedRows.stream()
-                        .filter(discarded -> discarded.tableId() == tableId)
-                        .mapToLong(DiscardedRows::rowCount)
-                        .sum();
+    /** Counts the deletes and the inserts of {@code table}. The transfer must not be stale. */
+    RowChanges countChanges(int table) {
+        return new RowChanges(
+                countRows(table, Operation.DELETE),
+                countRows(table, Operation.INSERT) - filter.countOmittedInserts(table));
     }
 
-    long countInserts(int table) {
+    private long countRows(int table, Operation operation) {
         return plans.stream()
-                        .mapToLong(plan -> plan.countRows(table, Operation.INSERT))
-                        .sum()
-                - filter.countOmittedInserts(table);
+                .mapToLong(plan -> plan.countRows(table, operation))
+                .sum();
+    }
+
+    /** Opens the office's slice at the target, or at the head if the target is no longer recent. */
+    SliceView openTargetView() {
+        SliceView recent = ledger.findView(getTarget().horizon(), getSlot());
+        return recent == null ? ledger.openView(officeId) : recent;
     }
 
     List<DiscardedRows> getDiscardedRows() {

@@ -109,7 +109,7 @@ class TransferTest {
                 assertThat(transfer.appendCatchUp()).isTrue();
 
                 // The office's rows 1, 2 and 3 become 1 and 7.
-                assertThat(transfer.countNetRemovals(0)).isOne();
+                assertThat(transfer.countChanges(0).countNetRemovals()).isOne();
             }
         }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.testkit.DatabaseKind;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import java.util.List;
@@ -14,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The row counts with which a relay evaluates {@code max_removal_percent}. */
+/** The row counts with which an office evaluates {@code max_removal_percent}. */
 final class RemovalCountTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -156,27 +155,46 @@ final class RemovalCountTest {
     }
 
     @Test
-    void resumePermitsALaterRefusedReplacement() {
-        long priceCount = countPricesAfterResume("UPDATE price SET id = id + 1000");
-
-        KnownIssue.expectFailure(
-                "`resume` also permits later replacements that the office refuses",
-                () -> assertThat(priceCount).isPositive());
+    void resumeDoesNotPermitALaterRefusedReplacement() {
+        assertThat(countPricesAfterResume("UPDATE price SET id = id + 1000")).isEqualTo(100);
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("100 of 100 rows");
     }
 
     @Test
-    void deleteOfParkedRowsPausesTheOffice() {
+    void deleteOfParkedRowsIsNoRemoval() {
         OfficeProcess office = startRefusingOffice(DatabaseKind.SQLITE);
         fixture.commitSql("INSERT INTO price SELECT n, 1, 1, 0 FROM generate_series(1001, 1200) n");
         cluster.waitForOffices(List.of(office));
 
         fixture.commitSql("DELETE FROM price WHERE id > 1000");
 
+        fixture.awaitExactSlices();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void retainedRowsCountAsRemoved(DatabaseKind kind) {
+        OfficeProcess office = startCluster(50, kind);
+        office.getDatabase().execute("CREATE TABLE label (price_id int REFERENCES price)");
+        office.getDatabase().execute("INSERT INTO label SELECT id FROM price WHERE id > 30");
+
+        fixture.commitSql("DELETE FROM price WHERE id > 20");
+
         assertThat(countPricesAfterWait(office)).isEqualTo(100);
-        String status = cluster.runHelperCommand("status").stdout();
-        KnownIssue.expectFailure(
-                "Deleting parked rows counts towards `max_removal_percent`",
-                () -> assertThat(status).doesNotContain("200 of 300 rows"));
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("80 of 100 rows");
+    }
+
+    @Test
+    void limitAppliesToADeliveryThatIsLargeEnoughForAPageMerge() {
+        OfficeProcess office = startCluster(50);
+        fixture.commitSql("INSERT INTO price SELECT n, 1, 1, 0 FROM generate_series(101, 100000) n");
+        fixture.commitSql("UPDATE price SET id = id + 100000");
+        fixture.awaitExactSlices();
+
+        fixture.commitSql("DELETE FROM price WHERE id > 140000");
+
+        assertThat(countPricesAfterWait(office)).isEqualTo(100_000);
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("60000 of 100000 rows");
     }
 
     /** Permits a removal of 80 rows while the office is stopped, and then runs {@code laterSql}. */

@@ -8,7 +8,6 @@ import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.RowSource;
-import dev.slicerelay.protocol.TableLimit;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +43,7 @@ public interface OfficeDatabase extends AutoCloseable {
     default void setKeyComparisons(KeyComparisons comparisons) {}
 
     /** Sets the limits beyond which {@link #applyDelivery} throws {@link RemovalRefusedException}. */
-    default void setRemovalLimits(List<TableLimit> limits) {}
+    default void setRemovalLimits(Message.RemovalLimits limits) {}
 
     /**
      * Retries some of the parked, held and retained rows in one transaction. Returns true if the pass over all of them

@@ -28,7 +28,6 @@ import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import dev.slicerelay.office.apply.strategy.StrategySelector;
 import dev.slicerelay.office.apply.strategy.StrategySelector.SchemaChange;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.TableLimit;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -66,7 +65,7 @@ final class DatabaseWriter implements AutoCloseable {
     private StoredState state;
     private @Nullable Schema storedSchema;
     private LocalState local;
-    private List<TableLimit> removalLimits = List.of();
+    private Message.RemovalLimits removalLimits = Message.RemovalLimits.NONE;
     private boolean usable = true;
     private boolean mayBeDamaged;
     private boolean mayHaveChildIndexes = true;
@@ -213,7 +212,7 @@ final class DatabaseWriter implements AutoCloseable {
         executor.setKeyComparisons(comparisons);
     }
 
-    void setRemovalLimits(List<TableLimit> limits) {
+    void setRemovalLimits(Message.RemovalLimits limits) {
         removalLimits = limits;
     }
 
@@ -330,9 +329,7 @@ final class DatabaseWriter implements AutoCloseable {
             mergeReporter.reportSchemaChange(rowCount);
             return false;
         }
-        // A merge refuses no row, so the relay's counts hold for it unless earlier rows are missing.
-        if (removalLimits.stream()
-                .anyMatch(limit -> local.pending().listTables().contains(limit.table()))) {
+        if (!isMergeWithinRemovalLimits()) {
             return false;
         }
         boolean isFirstLoad = schemaChange == SchemaChange.FIRST_SCHEMA;
@@ -366,6 +363,17 @@ final class DatabaseWriter implements AutoCloseable {
                 yield true;
             }
         };
+    }
+
+    private boolean isMergeWithinRemovalLimits() throws SQLException {
+        if (storedSchema == null || removalLimits.limits().isEmpty()) {
+            return true;
+        }
+        try {
+            return RemovalCheck.allowsMerge(dialect, executor, storedSchema, removalLimits);
+        } finally {
+            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+        }
     }
 
     /** Precedes the local writers that have waited, after whose commits the monitor would have to examine ours too. */
@@ -439,8 +447,12 @@ final class DatabaseWriter implements AutoCloseable {
                             .guardMigration(work.previous().schema().tables());
                 }
                 assumesSameCatalog = executor.assumesSameCatalog(attempt);
-                RemovalCheck removalCheck = new RemovalCheck(
-                        dialect, storedSchema, work.schema(), work.isDelivery() ? removalLimits : List.of());
+                RemovalCheck removalCheck = RemovalCheck.beginCheck(
+                        dialect,
+                        executor,
+                        storedSchema,
+                        work.schema(),
+                        work.isDelivery() ? removalLimits : Message.RemovalLimits.NONE);
                 SqlAction attachChildren = dialect.detachInheritanceChildren(listChangedTables(work));
                 Optional<WorkExecutor.Result> result = executor.executeWork(work, attempt, storedSchema);
                 attachChildren.run();

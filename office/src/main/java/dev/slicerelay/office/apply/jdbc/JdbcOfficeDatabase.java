@@ -13,7 +13,6 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
-import dev.slicerelay.protocol.TableLimit;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,7 +41,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private String deliveryError = "";
 
     private volatile KeyComparisons keyComparisons = KeyComparisons.NONE;
-    private List<TableLimit> removalLimits = List.of();
+    private Message.RemovalLimits removalLimits = Message.RemovalLimits.NONE;
     private boolean closed;
     private boolean requiresEmptyTables;
     /** Whether the database must stay unchanged until its tables are checked against a schema. */
@@ -110,7 +109,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public void setRemovalLimits(List<TableLimit> limits) {
+    public void setRemovalLimits(Message.RemovalLimits limits) {
         removalLimits = limits;
     }
 

@@ -1,0 +1,255 @@
+package dev.slicerelay.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.delivery.DeliveryState.AwaitingAck;
+import dev.slicerelay.delivery.DeliveryState.AwaitingTurn;
+import dev.slicerelay.delivery.DeliveryState.AwaitingWritable;
+import dev.slicerelay.delivery.SessionStatus.Phase;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.ProtocolViolationException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one {@link Transfer} at a time on a connection, from Begin to Commit, as the link accepts it. Owned by the link's thread. */
+final class TransferSender {
+    private static final long BUDGET_POLL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long WITHHELD_POLL_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** An office that connects with an error may lack an omitted value. It gets whole rows while an audit repairs it. */
+    private static final long WHOLE_ROWS_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private final DeliveryServices services;
+    private final DeliveryRuntime runtime;
+    private final OfficeConnection office;
+    private final Link link;
+    private final DeliveryStateMachine machine;
+    private final SessionSlice slice;
+    private final DeliveryGate gate;
+    private final RemovalLimiter limiter;
+    private final Consumer<DeliveryWork> replacementHandler;
+    private final long connectionHorizon;
+
+    /** When deliveries may start to omit unchanged values. */
+    private final long omissionStartNanos;
+
+    private Message.@Nullable Commit lastCommit;
+    private long lastCommitNanos;
+
+    /** The throttle of this connection's last transfer. */
+    private @Nullable TransferThrottle throttle;
+
+    private long sentRowCount;
+    private long expectedRowCount;
+
+    /** {@code replacementHandler} receives the work that replaces a transfer which cannot be completed. */
+    TransferSender(
+            DeliveryServices services,
+            OfficeConnection office,
+            DeliveryStateMachine machine,
+            SessionSlice slice,
+            DeliveryGate gate,
+            RemovalLimiter limiter,
+            Consumer<DeliveryWork> replacementHandler) {
+        this.services = services;
+        this.office = office;
+        this.machine = machine;
+        this.slice = slice;
+        this.gate = gate;
+        this.limiter = limiter;
+        this.replacementHandler = replacementHandler;
+        runtime = services.runtime();
+        link = office.link();
+        connectionHorizon = slice.getSchema().firstHorizon();
+        lastCommitNanos = runtime.getNanos();
+        omissionStartNanos = lastCommitNanos + (office.hello().report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
+    }
+
+    Message.@Nullable Commit getLastCommit() {
+        return lastCommit;
+    }
+
+    /** Returns when the sender was created, or last sent Commit. */
+    long getLastCommitNanos() {
+        return lastCommitNanos;
+    }
+
+    long getSentRowCount() {
+        return sentRowCount;
+    }
+
+    long getExpectedRowCount() {
+        return expectedRowCount;
+    }
+
+    /** Returns whether the Commit of {@code transfer} will be the first to tell the office that it has no row at the source. */
+    boolean startsAbsence(Transfer transfer) {
+        return transfer.getSlot() == Slices.NOT_FOUND && (lastCommit == null || !lastCommit.officeAbsent());
+    }
+
+    /** Starts {@code transfer} after the chunks that the office has spooled. */
+    void beginTransfer(Transfer transfer, int spooledChunkCount) {
+        if (closeLinkIfPaused(transfer)) {
+            return;
+        }
+        boolean mayOmitValues = !slice.getSchema().needsMigration() && runtime.getNanos() - omissionStartNanos >= 0;
+        Message.Begin begin = transfer.beginAt(spooledChunkCount, connectionHorizon, mayOmitValues);
+        machine.setPhase(transfer.getPhase());
+        expectedRowCount = begin.expectedRowCount();
+        throttle = createThrottle(transfer);
+        limiter.onTransferBegun();
+        if (transfer.getId() == Transfer.INLINE_ID) {
+            List<Message.Chunk> chunks =
+                    transfer.encodeSmallRows(services.options().turnBytes());
+            link.send(
+                    transfer.isComplete()
+                            ? begin
+                            : transfer.makeResumable(begin, slice.getPlanner().createTransferId()));
+            chunks.forEach(link::send);
+        } else {
+            link.send(begin);
+        }
+        continueTransfer(transfer);
+    }
+
+    void onWritable() {
+        if (machine.getState() instanceof AwaitingWritable(Transfer transfer)) {
+            requireNonNull(throttle).onWritable(machine.getNanosInState());
+            continueTransfer(transfer);
+        }
+    }
+
+    /** Returns the transfer whose Commit the office has acknowledged at {@code position}. */
+    Transfer finishTransfer(Position position) {
+        if (!(machine.getState() instanceof AwaitingAck(Transfer transfer))
+                || !position.equals(requireNonNull(lastCommit).to())) {
+            throw new ProtocolViolationException("unexpected acknowledgement of horizon " + position.horizon());
+        }
+        sentRowCount = 0;
+        expectedRowCount = 0;
+        return transfer;
+    }
+
+    void onRemovalRefused(Message.RemovalRefused refusal) {
+        if (!(machine.getState() instanceof AwaitingAck(Transfer transfer))) {
+            throw new ProtocolViolationException("unexpected " + refusal);
+        }
+        limiter.onRemovalRefused(transfer, refusal);
+        closeLinkIfPaused(transfer);
+    }
+
+    void releaseTurn() {
+        if (throttle != null) {
+            throttle.releaseTurn();
+        }
+    }
+
+    private TransferThrottle createThrottle(Transfer transfer) {
+        return new TransferThrottle(
+                services.schedulers().getScheduler(transfer.getPhase()),
+                TransferThrottle.computeDeadline(runtime.getNanos(), transfer.countUpserts()),
+                () -> office.executor().execute(() -> encodeChunks(transfer)),
+                office.executor()::scheduleTask,
+                services.options().turnBytes());
+    }
+
+    private void continueTransfer(Transfer transfer) {
+        if (closeLinkIfPaused(transfer)) {
+            return;
+        }
+        sentRowCount = transfer.getSentRowCount();
+        limiter.pollLimits().ifPresent(link::send);
+        SessionSchema schema = slice.getSchema();
+        if (limiter.needsLimits(transfer, schema)) {
+            runStep(services.chooseLiveExecutor(expectedRowCount), transfer, () -> {
+                limiter.prepareLimits(transfer, schema);
+                return new DeliveryWork.Sending(transfer);
+            });
+        } else if (transfer.isComplete()) {
+            sendCommit(transfer);
+        } else if (transfer.needsCatchUp()) {
+            appendCatchUp(transfer);
+        } else if (!link.isWritable()) {
+            machine.enterState(new AwaitingWritable(transfer));
+        } else if (transfer.isAwaitingBudget() || requireNonNull(throttle).tryStartStep()) {
+            // A transfer in the queue of the budget blocks those behind it, so it must not wait for a turn as well.
+            encodeChunks(transfer);
+        } else {
+            machine.enterState(new AwaitingTurn(transfer));
+        }
+        link.flush();
+    }
+
+    private void sendCommit(Transfer transfer) {
+        releaseTurn();
+        SessionSchema schema = slice.getSchema();
+        // The office sends its list before its acknowledgement.
+        if (schema.needsMigration()) {
+            services.observer().onSchemaCommitted(office.getOfficeId(), schema.hash(), schema.schema());
+        }
+        lastCommit = new Message.Commit(
+                slice.isWithheld() ? Position.NONE : transfer.getTarget(), transfer.getSlot() == Slices.NOT_FOUND);
+        link.send(lastCommit);
+        lastCommitNanos = runtime.getNanos();
+        machine.enterState(new AwaitingAck(transfer));
+    }
+
+    private void appendCatchUp(Transfer transfer) {
+        releaseTurn();
+        if (gate.isHeadWithheld()) {
+            machine.holdWork(new DeliveryWork.Sending(transfer));
+            office.executor().scheduleTask(() -> continueTransfer(transfer), WITHHELD_POLL_NANOS);
+        } else {
+            DeliveryPlanner planner = slice.getPlanner();
+            runStep(
+                    planner.createCatchUpExecutor(runtime, transfer.getTarget()),
+                    transfer,
+                    () -> planner.appendCatchUp(transfer));
+        }
+    }
+
+    private void encodeChunks(Transfer transfer) {
+        runStep(
+                transfer.getPhase() == Phase.LIVE
+                        ? services.chooseLiveExecutor(expectedRowCount)
+                        : runtime.bulkExecutor(),
+                transfer,
+                () -> new DeliveryWork.Sending(
+                        transfer, transfer.encodeChunks(services.options().turnBytes())));
+    }
+
+    /** Runs {@code step}, which returns either the same transfer or the work that replaces it. */
+    private void runStep(Executor worker, Transfer transfer, Supplier<DeliveryWork> step) {
+        long startByteCount = transfer.getSentByteCount();
+        machine.awaitWork(new DeliveryWork.Sending(transfer).continueOn(worker, step), transfer.isStale(), next -> {
+            if (next instanceof DeliveryWork.Sending && transfer.isAwaitingBudget()) {
+                releaseTurn();
+                office.executor().scheduleTask(() -> continueTransfer(transfer), BUDGET_POLL_NANOS);
+            } else if (next instanceof DeliveryWork.Sending sending) {
+                requireNonNull(throttle).onStepEncoded(transfer.getSentByteCount() - startByteCount);
+                sending.chunks().forEach(link::send);
+                transfer.releaseBudget();
+                continueTransfer(transfer);
+            } else {
+                replacementHandler.accept(next);
+            }
+        });
+    }
+
+    /** The protocol cannot cancel a delivery, so the session ends and the office's next one stays idle or reaches the resume. */
+    private boolean closeLinkIfPaused(Transfer transfer) {
+        boolean paused = !gate.admitTransfer(transfer);
+        if (paused) {
+            link.send(new Message.Rejection(
+                    Message.Rejection.Reason.UNAVAILABLE, "deliveries to the office were paused"));
+            link.close();
+        }
+        return paused;
+    }
+}
