@@ -43,6 +43,11 @@ public final class KeyOrder {
         return new KeyOrder(collations.clone(), isDescending.clone());
     }
 
+    /** Returns the order of the first {@code fieldCount} fields. It is that of the whole b-tree if they are unique and not NULL. */
+    public KeyOrder createPrefixOrder(int fieldCount) {
+        return createIndexOrder(Arrays.copyOf(collations, fieldCount), Arrays.copyOf(isDescending, fieldCount));
+    }
+
     /** Returns 0 for {@link #ROWID}. */
     public int getFieldCount() {
         return collations.length;
@@ -79,6 +84,10 @@ public final class KeyOrder {
 
     boolean isAscendingPair() {
         return collations.length == 2 && !isDescending[0] && !isDescending[1];
+    }
+
+    boolean isAscendingField() {
+        return collations.length == 1 && !isDescending[0];
     }
 
     /** Compares the first {@code fieldCount} fields. Two NULLs are equal. */

@@ -193,12 +193,12 @@ public final class RecordBatch {
         return start;
     }
 
-    /** Encodes all rows, whose rowids are the elements of {@code rowids} from {@code fromIndex} on, or 0 if it is null. */
-    public void encodeRows(long @Nullable [] rowids, int fromIndex) {
+    /** Encodes all rows, whose rowids are the elements of {@code rowids} from {@code fromIndex} on. */
+    public void encodeRows(long[] rowids, int fromIndex) {
         byte[] target = reserveCells(KeyOrder.ROWID, false);
         int offset = target.length;
         for (int row = 0; row < rowCount; row++) {
-            long rowid = rowids == null ? 0 : rowids[fromIndex + row];
+            long rowid = rowids[fromIndex + row];
             int firstIndex = row * fieldCount;
             int recordOffset = prependRecord(firstIndex, target, offset);
             offset = Encoding.prependVarint(

@@ -215,6 +215,9 @@ final class TreeMerger {
         if (listener != null) {
             page.wrapRecord(cellIndex, oldRecord);
             substitute = listener.acceptChange(changes, oldRecord);
+            if (substitute != null && !changes.isDelete() && isOldRecord(substitute)) {
+                return;
+            }
         }
         ChangeBlock block = changes.block;
         int index = changes.index;
@@ -281,6 +284,16 @@ final class TreeMerger {
         }
         appendCells(builder, page, remainingIndex, toIndex, false);
         remainingIndex = toIndex;
+    }
+
+    private boolean isOldRecord(RecordWriter record) {
+        return Arrays.equals(
+                record.getBytes(),
+                record.getOffset(),
+                record.getOffset() + record.getLength(),
+                oldRecord.getBytes(),
+                oldRecord.getOffset(),
+                oldRecord.getOffset() + oldRecord.getLength());
     }
 
     private static boolean isSameCell(CellList left, int leftIndex, CellList right, int rightIndex) {

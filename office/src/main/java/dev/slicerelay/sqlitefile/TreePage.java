@@ -297,9 +297,9 @@ final class TreePage extends CellList {
     }
 
     private void abbreviateKeys() throws IOException {
-        boolean isAscendingPair = order.isAscendingPair();
+        boolean mayHavePairs = order.isAscendingPair() || order.isAscendingField();
         for (int index = 0; index < count; ) {
-            int nextIndex = isAscendingPair && getCellSize(index) <= PackedEntries.MAX_CELL_SIZE
+            int nextIndex = mayHavePairs && getCellSize(index) <= PackedEntries.MAX_CELL_SIZE
                     ? abbreviateSmallPairs(index)
                     : index;
             if (nextIndex == index) {
@@ -336,11 +336,13 @@ final class TreePage extends CellList {
                 firstType == SerialTypes.NULL ? KeyOrder.NULL_ABBREVIATION : 2L * (firstType - SerialTypes.ZERO);
         int firstShift = Long.SIZE - Byte.SIZE * firstSize;
         int secondShift = Long.SIZE - Byte.SIZE * secondSize;
+        long lowKeyMask = order.getFieldCount() == 1 ? 0 : -1;
+        long absentKey = KeyOrder.ABSENT_FIELD & ~lowKeyMask;
         int index = fromIndex;
         do {
             long numbers = Long.reverseBytes((long) Encoding.LONG_VIEW.get(cells, bounds[index + 1] + Integer.BYTES));
             highKeys[index] = isConstant ? constantKey : numbers >> firstShift << 1;
-            lowKeys[index] = numbers << (Byte.SIZE * firstSize) >> secondShift << 1;
+            lowKeys[index] = ((numbers << (Byte.SIZE * firstSize) >> secondShift << 1) & lowKeyMask) | absentKey;
             index++;
         } while (index < count && (int) (long) Encoding.LONG_VIEW.get(cells, bounds[index + 1]) == header);
         return index;

@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Arrays;
+import java.sql.SQLException;
+import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
@@ -37,8 +40,11 @@ final class ChunkConverter {
     /** The replicated column that is the rowid, or -1. */
     private final int rowidColumn;
 
-    private final RecordEncoder rowEncoder;
-    private final RecordEncoder keyEncoder;
+    /** Null unless the table has a hidden rowid. */
+    private final @Nullable ArrivingRows arrivingRows;
+
+    private final List<FieldEncoder> rowFields = new ArrayList<>();
+    private final List<FieldEncoder> keyFields;
     private final RecordEncoder deleteEncoder;
     private final KeySequence keys;
     /** The run that ends with the table's latest chunk. */
@@ -46,9 +52,9 @@ final class ChunkConverter {
 
     private int runCount;
 
-    /** Instances may share {@code batch} and {@code idleBuffers}. */
+    /** Must precede {@link TableMerge#trackValues}. Instances may share {@code batch} and {@code idleBuffers}. */
     ChunkConverter(
-            ValueCodec codec, Table table, TableMerge merge, RecordBatch batch, Deque<ChunkBuffers> idleBuffers) {
+            ValueCodec codec, Table table, TableMerge merge, LayoutCatalog catalog, RecordBatch batch, Deque<ChunkBuffers> idleBuffers) throws SQLException {
         this.idleBuffers = idleBuffers;
         this.codec = codec;
         this.table = table;
@@ -56,7 +62,6 @@ final class ChunkConverter {
         this.batch = batch;
         TableLayout layout = merge.getLayout();
         rowidColumn = layout.rowidField() < 0 ? -1 : table.keyColumns().getFirst();
-        List<FieldEncoder> fields = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
             Column column = table.columns().get(index);
             int field = layout.findRecordField(column.name());
@@ -68,13 +73,22 @@ final class ChunkConverter {
                         "has column " + column.name() + " of type " + type + ", which may alter values");
             }
             if (index != rowidColumn) {
-                fields.add(new FieldEncoder(codec, column, index, field, type));
+                rowFields.add(new FieldEncoder(codec, column, index, field, type));
             }
         }
-        rowEncoder = new RecordEncoder.Rows(fields, merge, rowidColumn);
-        keyEncoder = createKeyEncoder(false);
-        deleteEncoder = createKeyEncoder(true);
-        keys = new KeySequence(merge.getRows().getOrder());
+        arrivingRows = merge.getRows().hasHiddenRowid()
+                ? merge.resolveRowids(catalog.readMaxRowid(layout), idleBuffers)
+                : null;
+        int[] key = Fields.toArray(merge.getRows().getKeyFields());
+        keyFields = createEncoders(key, false);
+        deleteEncoder = rowidColumn >= 0
+                ? new RecordEncoder.Rowids(0, true)
+                : new RecordEncoder.Entries(
+                        createEncoders(key, true),
+                        arrivingRows == null ? null : arrivingRows.getUnusedRowids(),
+                        merge.getKeySorter().getOrder(),
+                        true);
+        keys = new KeySequence(merge.getKeySorter().getOrder());
     }
 
     private static boolean isInteger(Column column) {
@@ -83,14 +97,6 @@ final class ChunkConverter {
 
     private int getColumnIndex(int field) {
         return field == TableLayout.ROWID ? rowidColumn : columnFields.indexOf(field);
-    }
-
-    private RecordEncoder createKeyEncoder(boolean isDelete) {
-        RowChanges rows = merge.getRows();
-        return rowidColumn >= 0
-                ? new RecordEncoder.Rowids(isDelete ? 0 : rowidColumn, isDelete)
-                : new RecordEncoder.Entries(
-                        createEncoders(Fields.toArray(rows.getKeyFields()), isDelete), rows.getOrder(), isDelete);
     }
 
     /** The chunk of a delete has only the key columns. */
@@ -121,28 +127,54 @@ final class ChunkConverter {
                 throw new MergeDeclinedException(merge.getLayout().getName(), "has a row with NULL in its key");
             }
         }
-        RecordEncoder changeEncoder = isDelete ? deleteEncoder : rowEncoder;
-        RecordEncoder chunkKeyEncoder = isDelete ? deleteEncoder : keyEncoder;
-        openRun = findRun(rows, chunkKeyEncoder);
-        if (openRun != null) {
-            openRun.addChunk(source, chunkKeyEncoder, changeEncoder);
-        } else {
-            for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
-                changeEncoder.encodeBatch(rows, firstRow, batch);
-                merge.getRows().addChanges(batch, isDelete);
-            }
+        if (isDelete) {
+            addChanges(rows, source, deleteEncoder, deleteEncoder);
+            return;
         }
-        if (!isDelete) {
-            for (EntryChanges projection : merge.getPreparedProjections()) {
-                addEntries(rows, projection);
-            }
+        KeyOrder order = merge.getKeySorter().getOrder();
+        RowidSource rowids = null;
+        if (arrivingRows != null) {
+            rowids = arrivingRows.addChunk(
+                    source, rows.getRowCount(), provisional -> new RecordEncoder.Rows(rowFields, merge, provisional));
+            RecordEncoder entries = new RecordEncoder.Entries(keyFields, rowids, order, false);
+            addChanges(rows, source, entries, entries);
+        } else if (rowidColumn >= 0) {
+            rowids = new RowidSource.KeyColumn(rowidColumn);
+            addChanges(
+                    rows,
+                    source,
+                    new RecordEncoder.Rowids(rowidColumn, false),
+                    new RecordEncoder.Rows(rowFields, merge, rowids));
+        } else {
+            addChanges(
+                    rows,
+                    source,
+                    new RecordEncoder.Entries(keyFields, null, order, false),
+                    new RecordEncoder.Rows(rowFields, merge, null));
+        }
+        for (EntryChanges projection : merge.getPreparedProjections()) {
+            addEntries(rows, rowids, projection);
+        }
+    }
+
+    /** Adds the changes of the key's b-tree. */
+    private void addChanges(
+            RowBlock rows, ChunkRun.ChunkSource source, RecordEncoder keyEncoder, RecordEncoder changeEncoder)
+            throws IOException {
+        openRun = findRun(rows, keyEncoder);
+        if (openRun != null) {
+            openRun.addChunk(source, keyEncoder, changeEncoder);
+            return;
+        }
+        for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
+            changeEncoder.encodeBatch(rows, firstRow, batch);
+            merge.getKeySorter().addChanges(batch);
         }
     }
 
     /** Returns the run that {@code rows} continue or start, or null if the sorter must store them. */
     private @Nullable ChunkRun findRun(RowBlock rows, RecordEncoder encoder) throws IOException {
-        boolean mayStartRun = !merge.getRows().hasHiddenRowid()
-                && runCount < (rows.getRowCount() < MIN_RUN_ROW_COUNT ? 1 : MAX_RUN_COUNT);
+        boolean mayStartRun = runCount < (rows.getRowCount() < MIN_RUN_ROW_COUNT ? 1 : MAX_RUN_COUNT);
         ChunkRun run = openRun;
         if (run == null && !mayStartRun) {
             return null;
@@ -158,26 +190,31 @@ final class ChunkConverter {
         if (run == null && mayStartRun) {
             run = new ChunkRun(idleBuffers);
             runCount++;
-            merge.getRows().addRun(run);
+            merge.getKeySorter().addRun(run);
         }
         return run;
     }
 
-    private void addEntries(RowBlock rows, EntryChanges projection) throws IOException {
+    /** {@code rowids} is null for a table WITHOUT ROWID, and otherwise supplies the last field of each entry. */
+    private void addEntries(RowBlock rows, @Nullable RowidSource rowids, EntryChanges projection) throws IOException {
         int[] fields = projection.getFields();
         ChangeSorter sorter = projection.getSorter();
         int index = getColumnIndex(fields[0]);
-        if (fields.length == 2
-                && fields[1] == TableLayout.ROWID
+        if (rowids != null
+                && fields.length == 2
                 && isInteger(table.columns().get(index))
                 && sorter.tryAddIntegerEntries(
                         rows.getValues(index),
                         rows.getNullRows(index),
-                        rows.getValues(rowidColumn),
+                        rowids.readRowids(rows, 0, rows.getRowCount()),
                         rows.getRowCount())) {
             return;
         }
-        RecordEncoder encoder = new RecordEncoder.Entries(createEncoders(fields, false), sorter.getOrder(), false);
+        RecordEncoder encoder = new RecordEncoder.Entries(
+                createEncoders(Arrays.copyOf(fields, fields.length - (rowids == null ? 0 : 1)), false),
+                rowids,
+                sorter.getOrder(),
+                false);
         for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
             encoder.encodeBatch(rows, firstRow, batch);
             sorter.addChanges(batch);

@@ -96,8 +96,8 @@ final class DeliveryMerge {
             }
             Table table = schema.getTable(tableIndex);
             TableMerge merge = createMerge(table, catalog.getLayout(getTableName(tableIndex)));
+            converter = new ChunkConverter(dialect.getRowStatements().getCodec(), table, merge, catalog, rowBuffer, idleBuffers);
             validator.watchTable(merge);
-            converter = new ChunkConverter(dialect.getRowStatements().getCodec(), table, merge, rowBuffer, idleBuffers);
             converters.put(tableIndex, converter);
         }
         return converter;
@@ -132,6 +132,7 @@ final class DeliveryMerge {
                 throw new MergeDeclinedException(layout.getName(), "has been altered");
             }
             savedEntries = addOwnTable(layout, SavedValues.COLUMNS, SavedValues.KEY_COLUMNS);
+            savedEntries.resolveRowids(catalog.readMaxRowid(layout), idleBuffers);
         }
         return savedEntries;
     }

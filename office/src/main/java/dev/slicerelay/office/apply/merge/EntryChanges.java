@@ -62,6 +62,11 @@ final class EntryChanges {
         }
     }
 
+    /** Supersedes an {@link #addEntry} for a row that will not be stored under {@code rowid}. */
+    void cancelEntry(long rowid, RecordReader row) throws IOException {
+        recordChange(rowid, row, true);
+    }
+
     void replaceEntry(long rowid, RecordReader oldRow, RecordReader newRow) throws IOException {
         for (int field : fields) {
             if (field != TableLayout.ROWID && !Fields.isIdentical(oldRow, newRow, field)) {

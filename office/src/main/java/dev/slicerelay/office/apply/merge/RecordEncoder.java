@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import org.jspecify.annotations.Nullable;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.KeyOrder;
@@ -20,20 +21,24 @@ interface RecordEncoder {
         }
     }
 
-    /** The entries of an index, or the keys of a table WITHOUT ROWID. */
-    record Entries(List<FieldEncoder> fields, KeyOrder order, boolean isDelete) implements RecordEncoder {
+    /** The entries of an index, or the keys of a table WITHOUT ROWID. If {@code rowids} is given, it supplies a last field. */
+    record Entries(List<FieldEncoder> fields, @Nullable RowidSource rowids, KeyOrder order, boolean isDelete)
+            implements RecordEncoder {
         @Override
         public void encodeBatch(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
-            batch.startBatch(fields.size(), rows.getRowCount() - firstRow, rows.getArray());
+            batch.startBatch(fields.size() + (rowids == null ? 0 : 1), rows.getRowCount() - firstRow, rows.getArray());
             for (FieldEncoder field : fields) {
                 field.encodeValues(rows, firstRow, batch);
+            }
+            if (rowids != null) {
+                batch.setIntegers(fields.size(), rowids.readRowids(rows, firstRow, batch.getRowCount()), firstRow);
             }
             batch.encodeEntries(order, isDelete);
         }
     }
 
-    /** Whole rows, with the defaults of local columns. {@code rowidColumn} is -1 unless a replicated column is the rowid. */
-    record Rows(List<FieldEncoder> fields, TableMerge merge, int rowidColumn) implements RecordEncoder {
+    /** Whole rows, with the defaults of local columns. {@code rowids} is null for a table WITHOUT ROWID. */
+    record Rows(List<FieldEncoder> fields, TableMerge merge, @Nullable RowidSource rowids) implements RecordEncoder {
         @Override
         public void encodeBatch(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
             TableLayout layout = merge.getLayout();
@@ -43,13 +48,13 @@ interface RecordEncoder {
             }
             merge.requireValues(batch);
             merge.getLocalFields().setDefaults(batch);
-            if (rowidColumn >= 0) {
+            if (layout.rowidField() >= 0) {
                 batch.setNulls(layout.rowidField());
-                batch.encodeRows(rows.getValues(rowidColumn), firstRow);
-            } else if (layout.tree().isKeyedByRowid()) {
-                batch.encodeRows(null, 0);
-            } else {
+            }
+            if (rowids == null) {
                 batch.encodeEntries(layout.tree().order(), false);
+            } else {
+                batch.encodeRows(rowids.readRowids(rows, firstRow, batch.getRowCount()), firstRow);
             }
         }
     }

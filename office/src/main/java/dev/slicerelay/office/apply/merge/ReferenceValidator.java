@@ -84,7 +84,7 @@ final class ReferenceValidator {
         if (parent == null || tree == null || check.key().childTree() == null || !child.isPrepared(check.values())) {
             return false;
         }
-        ChangeCursor delivered = parent.getRows().findKeyCursor(tree);
+        ChangeCursor delivered = parent.findKeyCursor(tree);
         if (delivered == null) {
             return false;
         }

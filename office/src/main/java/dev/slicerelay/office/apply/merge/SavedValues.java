@@ -126,7 +126,7 @@ final class SavedValues {
                 if (values.put(query.field(), convertValue(entry, query.field())) != null) {
                     throw new MergeDeclinedException(layout.getName(), "has saved values of one row under two keys");
                 }
-                entries.getRows().deleteRow(Fields.createRecord(entry.key()));
+                entries.deleteRow(Fields.createRecord(entry.key()));
             }
         }
         return values;

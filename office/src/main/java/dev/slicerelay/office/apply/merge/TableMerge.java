@@ -1,5 +1,9 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Deque;
+import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.ChangeListener;
@@ -42,10 +46,14 @@ final class TableMerge implements ChangeListener {
     private final int[] notNullFields;
     private final RecordWriter entryBuffer = new RecordWriter();
     private final RecordReader newRow = new RecordReader();
-    // The layout's indexes come first. These are arrays because the loops over them run for each row.
+    /** The changes of each index that is merged after the table. */
+    private final Map<TreeLayout, EntryChanges> indexChanges = new LinkedHashMap<>();
+
+    // These are arrays because the loops over them run for each row.
     private EntryChanges[] allProjections = {};
     private EntryChanges[] preparedProjections = {};
     private EntryChanges[] unpreparedProjections = {};
+    private @Nullable ArrivingRows arrivingRows;
     private @Nullable RowConstraints constraints;
     private boolean isInsertPrepared;
     private long announcedUpdateCount;
@@ -70,8 +78,31 @@ final class TableMerge implements ChangeListener {
         }
         notNullFields = Fields.toArray(required);
         for (TreeLayout index : layout.indexes()) {
-            addProjection(index.fields(), index.order(), EntryChanges.Filter.ALL);
+            indexChanges.put(index, addProjection(index.fields(), index.order(), EntryChanges.Filter.ALL));
         }
+    }
+
+    /** Makes a table with a hidden rowid take its changes by key, from the result. Must precede {@link #trackValues} and all rows. */
+    ArrivingRows resolveRowids(long maxRowid, Deque<ChunkBuffers> idleBuffers) {
+        TreeLayout keyTree = rows.getKeyTree();
+        EntryChanges replaced = indexChanges.remove(keyTree);
+        allProjections = removeProjection(allProjections, replaced);
+        preparedProjections = removeProjection(preparedProjections, replaced);
+        KeyOrder order = keyTree.order().createPrefixOrder(keyTree.uniqueFieldCount());
+        EntryChanges keys = new EntryChanges(keyTree.fields(), order, EntryChanges.Filter.ALL, space, entryBuffer);
+        arrivingRows = new ArrivingRows(layout, rows, keys, maxRowid, space, idleBuffers);
+        return arrivingRows;
+    }
+
+    /** Returns the sorter of the changes by key. */
+    ChangeSorter getKeySorter() {
+        return arrivingRows == null ? rows.getSorter() : arrivingRows.getKeys().getSorter();
+    }
+
+    /** Returns the changes in the order of {@code tree}, each starting with its key, or null if that is not the key's tree. */
+    @Nullable
+    ChangeCursor findKeyCursor(TreeLayout tree) throws IOException {
+        return tree.name().equals(rows.getKeyTree().name()) ? getKeySorter().openKeyCursor() : null;
     }
 
     TableLayout getLayout() {
@@ -88,12 +119,22 @@ final class TableMerge implements ChangeListener {
 
     /** Returns entries that start with the values of {@code fields} that the merge adds or removes. Must precede all rows. */
     EntryChanges trackValues(List<Integer> fields, EntryChanges.Filter filter) {
-        for (int position = 0; position < allProjections.length; position++) {
-            // Under NOCASE, the added entry of 'A' supersedes the removed entry of 'a'.
-            if (allProjections[position].providesValues(fields, filter)
-                    && (filter == EntryChanges.Filter.ADDED
-                            || position >= layout.indexes().size()
-                            || layout.indexes().get(position).hasBinaryPrefix(fields.size()))) {
+        // Under NOCASE, the added entry of 'A' supersedes the removed entry of 'a'.
+        boolean isAdded = filter == EntryChanges.Filter.ADDED;
+        if (arrivingRows != null
+                && arrivingRows.getKeys().providesValues(fields, filter)
+                && (isAdded || rows.getKeyTree().hasBinaryPrefix(fields.size()))) {
+            return arrivingRows.getKeys();
+        }
+        for (Map.Entry<TreeLayout, EntryChanges> index : indexChanges.entrySet()) {
+            // A cancelled entry would count as a removed value.
+            if (index.getValue().providesValues(fields, filter)
+                    && (isAdded || (arrivingRows == null && index.getKey().hasBinaryPrefix(fields.size())))) {
+                return index.getValue();
+            }
+        }
+        for (int position = indexChanges.size(); position < allProjections.length; position++) {
+            if (allProjections[position].providesValues(fields, filter)) {
                 return allProjections[position];
             }
         }
@@ -104,26 +145,31 @@ final class TableMerge implements ChangeListener {
         }
         Collation[] collations = new Collation[entryFields.size()];
         Arrays.fill(collations, Collation.BINARY);
-        addProjection(entryFields, KeyOrder.createIndexOrder(collations, new boolean[collations.length]), filter);
-        return allProjections[allProjections.length - 1];
+        return addProjection(entryFields, KeyOrder.createIndexOrder(collations, new boolean[collations.length]), filter);
     }
 
     /** Returns whether {@code projection} has all its added entries before the merge. Must follow {@link #sortChanges}. */
     boolean isPrepared(EntryChanges projection) {
-        return Arrays.asList(preparedProjections).contains(projection);
+        return Arrays.asList(preparedProjections).contains(projection)
+                || (arrivingRows != null && projection == arrivingRows.getKeys());
     }
 
-    private void addProjection(List<Integer> fields, KeyOrder order, EntryChanges.Filter filter) {
+    private EntryChanges addProjection(List<Integer> fields, KeyOrder order, EntryChanges.Filter filter) {
         EntryChanges projection = new EntryChanges(fields, order, filter, space, entryBuffer);
         allProjections = appendProjection(allProjections, projection);
         if (filter == EntryChanges.Filter.REMOVED) {
-            return;
+            return projection;
         }
-        if (rows.hasHiddenRowid() || localFields.isAnyLocal(fields)) {
+        if (localFields.isAnyLocal(fields)) {
             unpreparedProjections = appendProjection(unpreparedProjections, projection);
         } else {
             preparedProjections = appendProjection(preparedProjections, projection);
         }
+        return projection;
+    }
+
+    private static EntryChanges[] removeProjection(EntryChanges[] array, @Nullable EntryChanges projection) {
+        return Arrays.stream(array).filter(element -> element != projection).toArray(EntryChanges[]::new);
     }
 
     private static EntryChanges[] appendProjection(EntryChanges[] array, EntryChanges projection) {
@@ -141,17 +187,30 @@ final class TableMerge implements ChangeListener {
         }
     }
 
-    /** Inserts or updates a row, which has the defaults in its local fields. {@code rowid} is ignored unless it is the key. */
+    /** Inserts or updates a row, which has the defaults in its local fields. {@code rowid} is ignored in a table WITHOUT ROWID, and after {@link #resolveRowids}. */
     void putRow(long rowid, RecordReader row) throws IOException {
         for (int field : notNullFields) {
             if (row.isNull(field)) {
                 throw createNullFailure(field);
             }
         }
-        rows.putRow(rowid, row);
-        for (EntryChanges projection : preparedProjections) {
-            projection.addEntry(rowid, row);
+        long entryRowid = rowid;
+        if (arrivingRows == null) {
+            rows.putRow(rowid, row);
+        } else {
+            entryRowid = arrivingRows.addRecord(row);
         }
+        for (EntryChanges projection : preparedProjections) {
+            projection.addEntry(entryRowid, row);
+        }
+    }
+
+    /** Requires a table WITHOUT ROWID, or {@link #resolveRowids}. */
+    void deleteRow(RecordReader key) throws IOException {
+        if (Fields.hasNullInPrefix(key, rows.getKeyFields().size())) {
+            throw new MergeDeclinedException(layout.getName(), "has a row with NULL in its key");
+        }
+        getKeySorter().addEntry(key.getBytes(), key.getOffset(), key.getLength(), true);
     }
 
     /** Declines the merge if a row of {@code batch} has NULL in a supplied field that refuses it. */
@@ -163,7 +222,7 @@ final class TableMerge implements ChangeListener {
         }
     }
 
-    /** Returns the projections to which the caller must add each row that it puts into {@link #getRows}. */
+    /** Returns the projections to which the caller must add each row that it adds to {@link #getKeySorter}. */
     EntryChanges[] getPreparedProjections() {
         return preparedProjections;
     }
@@ -176,7 +235,7 @@ final class TableMerge implements ChangeListener {
 
     /** Does the work that needs no page of the database. Must follow the last row. */
     void sortChanges() throws IOException {
-        if (rows.sortChanges()) {
+        if (rows.sortKeys(getKeySorter())) {
             discardPreparedEntries();
         }
         for (EntryChanges projection : preparedProjections) {
@@ -194,24 +253,27 @@ final class TableMerge implements ChangeListener {
 
     /** Merges the table and its indexes, and returns the number of inserted minus deleted rows. */
     long mergeChanges(DatabaseEditor editor, LayoutCatalog catalog) throws IOException, SQLException {
+        if (arrivingRows != null) {
+            arrivingRows.mergeKeys(editor, catalog, preparedProjections);
+        }
         try (RowConstraints opened = RowConstraints.openConstraints(layout)) {
             constraints = opened;
             isInsertPrepared = !localFields.readSavedKeys() && unpreparedProjections.length == 0 && opened == null;
             editor.mergeChanges(
                     catalog.getRootPage(layout.tree()),
                     layout.tree().order(),
-                    rows.openCursor(editor, catalog),
+                    rows.getSorter().openCursor(),
                     0,
                     this);
         }
-        rows.discardChanges();
+        rows.getSorter().discardChanges();
         // An update of a missing row has become an insert, and an insert of a stored row an update.
         requireOperation(Operation.INSERT, insertCount);
         requireOperation(Operation.UPDATE, updateCount);
         requireOperation(Operation.DELETE, deleteCount);
-        for (int position = 0; position < layout.indexes().size(); position++) {
-            TreeLayout index = layout.indexes().get(position);
-            ChangeSorter entries = allProjections[position].getSorter();
+        for (Map.Entry<TreeLayout, EntryChanges> changes : indexChanges.entrySet()) {
+            TreeLayout index = changes.getKey();
+            ChangeSorter entries = changes.getValue().getSorter();
             try {
                 if (!entries.isEmpty()) {
                     editor.mergeChanges(
