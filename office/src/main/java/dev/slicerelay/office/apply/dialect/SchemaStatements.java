@@ -30,8 +30,12 @@ public abstract class SchemaStatements {
 
     public abstract String getColumnType(Column column);
 
-    /** Creates a table with its primary key. Other columns are nullable, because the source has checked them. */
-    public abstract void createTable(Table table) throws SQLException;
+    /**
+     * Creates a table with its primary key. Other columns are nullable, because the source has checked them.
+     *
+     * @param isScattered whether the table will be large, and many rows may arrive between its keys
+     */
+    public abstract void createTable(Table table, boolean isScattered) throws SQLException;
 
     /** Returns whether {@code table} is a captured table of the source with {@code catalogId}, not a copy of one. */
     public boolean isSourceTable(TableName table, long catalogId) throws SQLException {

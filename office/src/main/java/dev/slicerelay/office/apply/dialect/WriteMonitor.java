@@ -16,4 +16,9 @@ public interface WriteMonitor {
 
     /** Records that the tables had no unrepaired edit at the last poll, so that a restart needs no audit. */
     default void saveVerifiedState() {}
+
+    /** As {@link #recordCommit}, for a commit that has changed the definition of a replicated table but not the schema. */
+    default void recordSchemaCommit() {
+        recordCommit();
+    }
 }

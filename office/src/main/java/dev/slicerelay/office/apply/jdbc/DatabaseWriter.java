@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
@@ -59,6 +60,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final StrategySelector selector;
     private final DeliveredRowReader rowReader;
     private final PageMerger merger;
+    private final TableOrders tableOrders;
     private final MergeReporter mergeReporter = new MergeReporter();
     private final RetryPass retryPass = new RetryPass();
     private final Map<String, Long> resolvedCounts = new HashMap<>();
@@ -71,7 +73,7 @@ final class DatabaseWriter implements AutoCloseable {
     private boolean mayHaveChildIndexes = true;
 
     /** Takes ownership of {@code dialect}, unless it throws. */
-    DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift, long minMergedRowCount)
+    DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift, SizeThresholds thresholds)
             throws SQLException {
         this.dialect = dialect;
         this.drift = drift;
@@ -79,7 +81,8 @@ final class DatabaseWriter implements AutoCloseable {
         orphanedTables = new OrphanedTables(dialect);
         executor = new WorkExecutor(dialect, stateTables, drift);
         rowReader = new DeliveredRowReader(dialect);
-        selector = new StrategySelector(dialect, minMergedRowCount);
+        selector = new StrategySelector(dialect, thresholds.minMergedRowCount());
+        tableOrders = new TableOrders(dialect, thresholds.minArrivalOrderRowCount());
         merger = new PageMerger(dialect, stateTables);
         dialect.getTransactions().beginTransaction();
         stateTables.claimDatabase(officeId, sourceId);
@@ -169,6 +172,24 @@ final class DatabaseWriter implements AutoCloseable {
         }
     }
 
+    /** Changes the order in which tables are stored, where that is due. It follows a commit, so it does not throw. */
+    void reviseTableOrders() {
+        try {
+            restoreKeyOrders();
+        } catch (SQLException e) {
+            LOG.warn("Cannot change the storage order of a table, will retry: {}", dialect.describeError(e));
+        }
+    }
+
+    private void restoreKeyOrders() throws SQLException {
+        if (tableOrders.isCatalogUnchecked()) {
+            runOrInvalidate(() -> tableOrders.restoreKeyOrders(local.schema(), () -> {
+                checkStorage();
+                pollExternalWrites();
+            }));
+        }
+    }
+
     void storeFreshness(Instant time) throws SQLException {
         try {
             dialect.getTransactions().beginTransaction();
@@ -222,8 +243,10 @@ final class DatabaseWriter implements AutoCloseable {
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
         }
+        restoreKeyOrders();
         if (!schema.equals(storedSchema)) {
             executor.invalidateBinding();
+            executor.setScatteredTables(tableOrders.findScatteredTables(local.schema(), schema, chunks, expectedRowCount));
             runOrInvalidate(() -> dialect.getUserTypes().prepareTypes(local.schema(), schema));
         }
         TransactionWork work = new TransactionWork(

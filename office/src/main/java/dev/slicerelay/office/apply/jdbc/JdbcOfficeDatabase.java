@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.model.KeyComparisons;
@@ -32,7 +33,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private final Backend backend;
     private final String officeId;
     private final String sourceId;
-    private final long minMergedRowCount;
+    private final SizeThresholds thresholds;
     private final DriftMonitor drift = new DriftMonitor();
     private final List<JdbcComparisonSnapshot> comparisons = new ArrayList<>();
     private @Nullable ReleasableSnapshot releasableSnapshot;
@@ -54,8 +55,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         T apply(DatabaseWriter writer) throws SQLException;
     }
 
-    JdbcOfficeDatabase(Backend backend, String officeId, String sourceId, long minMergedRowCount) {
-        this.minMergedRowCount = minMergedRowCount;
+    JdbcOfficeDatabase(Backend backend, String officeId, String sourceId, SizeThresholds thresholds) {
+        this.thresholds = thresholds;
         this.backend = backend;
         this.officeId = officeId;
         this.sourceId = sourceId;
@@ -217,6 +218,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     public void storeFreshness(Instant time) {
         callWriter(current -> {
             current.storeFreshness(time);
+            current.reviseTableOrders();
             convertColumns(current);
             return current;
         });
@@ -283,7 +285,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
             Dialect dialect = backend.openWriter();
             dialect.getTransactions().setLockWaitListener(this::releaseSnapshot);
             try {
-                return new DatabaseWriter(dialect, officeId, sourceId, drift, minMergedRowCount);
+                return new DatabaseWriter(dialect, officeId, sourceId, drift, thresholds);
             } catch (SQLException | RuntimeException e) {
                 dialect.close();
                 throw e;

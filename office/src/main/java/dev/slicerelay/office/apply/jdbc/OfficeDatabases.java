@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.model.Secrets;
@@ -13,8 +14,8 @@ import java.util.regex.Pattern;
 
 /** Opens office databases. */
 public final class OfficeDatabases {
-    /** The size from which a delivery to SQLite is a page merge. Tests lower it through the system property. */
-    public static final long DEFAULT_MIN_MERGED_ROW_COUNT = Long.getLong("slicerelay.minMergedRows", 20_000);
+    /** The size from which a delivery to SQLite is a page merge. */
+    public static final long DEFAULT_MIN_MERGED_ROW_COUNT = SizeThresholds.DEFAULT.minMergedRowCount();
 
     public static final long NO_PAGE_MERGE = Long.MAX_VALUE;
 
@@ -43,10 +44,15 @@ public final class OfficeDatabases {
      */
     public static OfficeDatabase open(
             String target, String officeId, String sourceId, boolean adopt, long minMergedRowCount) {
+        return open(target, officeId, sourceId, adopt, new SizeThresholds(minMergedRowCount, SizeThresholds.DEFAULT.minArrivalOrderRowCount()));
+    }
+
+    static OfficeDatabase open(
+            String target, String officeId, String sourceId, boolean adopt, SizeThresholds thresholds) {
         SqliteBackend.requireSafeDriver();
         Backend backend = createBackend(target);
         JdbcOfficeDatabase database = new JdbcOfficeDatabase(
-                backend, officeId, sourceId, backend instanceof SqliteBackend ? minMergedRowCount : NO_PAGE_MERGE);
+                backend, officeId, sourceId, backend instanceof SqliteBackend ? thresholds : SizeThresholds.UNREACHABLE);
         try {
             if (!adopt) {
                 database.forbidAdoption();

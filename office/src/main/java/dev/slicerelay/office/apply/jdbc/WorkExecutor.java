@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import java.util.Set;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
@@ -61,6 +62,7 @@ final class WorkExecutor {
     private PlaceholderRows placeholders = PlaceholderRows.NONE;
 
     private KeyComparisons keyComparisons = KeyComparisons.NONE;
+    private Set<Long> scatteredTableIds = Set.of();
     private long catalogVersion;
     private boolean mayHaveUnconvertedValues;
     private List<String> schemaProblems = List.of();
@@ -105,6 +107,11 @@ final class WorkExecutor {
 
     void setKeyComparisons(KeyComparisons comparisons) {
         keyComparisons = comparisons;
+    }
+
+    /** Names the tables that a later migration creates in arrival order. */
+    void setScatteredTables(Set<Long> tableIds) {
+        scatteredTableIds = tableIds;
     }
 
     /** Makes the next work read the catalog and migrate. */
@@ -284,7 +291,7 @@ final class WorkExecutor {
         if (!sameSchema) {
             keyUpdates.copyDroppedKeys(work.previous().schema(), keyComparisons);
         }
-        BoundSchema bound = migration.prepareTables();
+        BoundSchema bound = migration.prepareTables(table -> scatteredTableIds.contains(table.id()));
         if (!sameSchema) {
             dialect.getUserTypes().renameLabels(bound);
         }
@@ -325,7 +332,7 @@ final class WorkExecutor {
         TableRemovals removals =
                 new TableRemovals(dialect, state.schema(), delivered.tables().size(), delivered, true);
         try (KeyMigration keys = new KeyMigration(dialect, List.of(), state.pending(), true, keyComparisons)) {
-            new Migration(dialect, state.schema(), removals, keys).prepareTables();
+            new Migration(dialect, state.schema(), removals, keys).prepareTables(_ -> false);
         }
         return storeSchema(state, delivered, removals, true);
     }

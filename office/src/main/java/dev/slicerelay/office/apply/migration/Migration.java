@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import java.util.function.Predicate;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Schema;
@@ -122,7 +123,8 @@ public final class Migration {
         return unconvertedValues;
     }
 
-    public BoundSchema prepareTables() throws SQLException {
+    /** {@code isScattered} is that of {@link SchemaStatements#createTable}. */
+    public BoundSchema prepareTables(Predicate<Table> isScattered) throws SQLException {
         changedCatalog = SyntheticKeyColumns.addMissingColumns(dialect, removals.getCatalog(), stored, schema);
         LocalCatalog catalog = changedCatalog ? dialect.readCatalog() : removals.getCatalog();
         requireDistinctNames(catalog);
@@ -148,7 +150,7 @@ public final class Migration {
         }
         migrateColumns(mappingsByTable);
         for (int table : createdTables.stream().toArray()) {
-            statements.createTable(schema.getTable(table));
+            statements.createTable(schema.getTable(table), isScattered.test(schema.getTable(table)));
         }
         unindexedTables.or(createdTables);
         currentCatalog = hasChangedCatalog() ? null : catalog;

@@ -37,7 +37,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public void createTable(Table table) throws SQLException {
+    public void createTable(Table table, boolean isScattered) throws SQLException {
         createNamespace(session, table.namespace());
         // An update that finds space in its page writes no index entry.
         session.executeSql(formatCreateTable(table) + " WITH (fillfactor = 85)");

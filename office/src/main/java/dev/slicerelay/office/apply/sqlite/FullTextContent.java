@@ -59,10 +59,29 @@ final class FullTextContent {
         }
     }
 
-    private void rebuildIndex(String index) throws SQLException {
+    /** Returns the indexes whose {@code content} is {@code table}, and that identify its rows by their rowids. */
+    List<String> listIndexesByRowid(TableName table) throws SQLException {
+        List<String> names = new ArrayList<>();
+        for (Map.Entry<String, String> index : readIndexes()) {
+            Matcher content = CONTENT_OPTION.matcher(index.getValue());
+            Matcher rowid = ROWID_OPTION.matcher(index.getValue());
+            if (content.find()
+                    && isSameName(SqliteTableDefinition.unquoteName(content.group(1)), table.name())
+                    && (!rowid.find()
+                            || SqliteTableDefinition.unquoteName(rowid.group(1)).matches("(?i)rowid|_rowid_|oid"))) {
+                names.add(index.getKey());
+            }
+        }
+        return names;
+    }
+
+    static String formatRebuild(String index) {
         String name = SqlText.quoteName(index);
-        SQLException error = dialect.getTransactions()
-                .runInSavepoint(() -> session.executeSql("INSERT INTO " + name + " (" + name + ") VALUES ('rebuild')"));
+        return "INSERT INTO " + name + " (" + name + ") VALUES ('rebuild')";
+    }
+
+    private void rebuildIndex(String index) throws SQLException {
+        SQLException error = dialect.getTransactions().runInSavepoint(() -> session.executeSql(formatRebuild(index)));
         if (error != null) {
             LOG.warn(
                     "Full-text index {} is outdated after a migration, and cannot be rebuilt: {}",
@@ -87,14 +106,15 @@ final class FullTextContent {
         return names.subList(1, names.size());
     }
 
-    private static boolean mentionsName(String sql, String name) {
+    static boolean mentionsName(String sql, String name) {
         return sql.contains(SqlText.quoteName(name))
                 || Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
                         .matcher(sql)
                         .find();
     }
 
-    private List<Map.Entry<String, String>> readIndexes() throws SQLException {
+    /** Returns the name and the definition of each full-text index. */
+    List<Map.Entry<String, String>> readIndexes() throws SQLException {
         return session.queryList(
                 "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE 'CREATE VIRTUAL TABLE%USING%fts%'",
                 result -> Map.entry(result.getString(1), result.getString(2)));

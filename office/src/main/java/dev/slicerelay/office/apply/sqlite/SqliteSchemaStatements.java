@@ -52,13 +52,8 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public void createTable(Table table) throws SQLException {
-        session.executeSql(formatCreateTable(table) + (hasRowidKey(table) ? "" : " WITHOUT ROWID"));
-    }
-
-    private boolean hasRowidKey(Table table) {
-        List<Column> key = table.getColumns(table.keyColumns());
-        return key.size() == 1 && getColumnType(key.getFirst()).equals("INTEGER");
+    public void createTable(Table table, boolean isScattered) throws SQLException {
+        session.executeSql(new TableOrder(dialect).formatCreateTable(table, isScattered));
     }
 
     @Override
@@ -301,8 +296,8 @@ final class SqliteSchemaStatements extends SchemaStatements {
         SqliteTableDefinition definition = readDefinition(dialect.getTableName(table));
         definition.addConstraint(formatPrimaryKey(table));
         if (new SqliteTableDefinition(previous.definition()).isWithoutRowid()) {
-            definition.setWithoutRowid(!hasRowidKey(table));
-        } else if (hasRowidKey(table)) {
+            definition.setWithoutRowid(!TableOrder.hasRowidKey(table));
+        } else if (TableOrder.hasRowidKey(table)) {
             String key = SqlText.getColumnNames(table, table.keyColumns()).getFirst();
             preventRowidChange(dialect.getTableName(table), definition, key, SqlText.quoteName(key));
         }
@@ -553,7 +548,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         }
     }
 
-    private void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
+    void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
             throws SQLException {
         PlaceholderCollations.runWithCollations(session, () -> replaceTable(table, definition, expressionOf));
     }

@@ -176,6 +176,12 @@ final class SqliteWriteMonitor implements WriteMonitor, AutoCloseable {
     }
 
     @Override
+    public void recordSchemaCommit() {
+        recordCommit();
+        trees = null;
+    }
+
+    @Override
     public void saveVerifiedState() {
         if (mark == null || mark.equals(savedMark)) {
             return;

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.sqlite.SqliteSessions;
@@ -34,9 +35,10 @@ class PageMergeDifferentialTest {
         RandomSlice slice = new RandomSlice(random);
         RandomLocalAdditions additions = new RandomLocalAdditions(random, slice);
         List<String> initialStatements = additions.listInitialStatements();
-        try (TestOffice merged = openOffice(directory.resolve("merged.db"), initialStatements, 0);
+        long minArrivalOrderRowCount = seed % 4 < 2 ? Long.MAX_VALUE : 0;
+        try (TestOffice merged = openOffice(directory.resolve("merged.db"), initialStatements, new SizeThresholds(0, minArrivalOrderRowCount));
                 TestOffice reference =
-                        openOffice(directory.resolve("sql.db"), initialStatements, OfficeDatabases.NO_PAGE_MERGE)) {
+                        openOffice(directory.resolve("sql.db"), initialStatements, new SizeThresholds(OfficeDatabases.NO_PAGE_MERGE, minArrivalOrderRowCount))) {
             merged.setSchema(slice.getSchema());
             reference.setSchema(slice.getSchema());
             boolean isRestricted = false;
@@ -73,11 +75,11 @@ class PageMergeDifferentialTest {
         }
     }
 
-    private static TestOffice openOffice(Path file, List<String> initialStatements, long minMergedRowCount)
+    private static TestOffice openOffice(Path file, List<String> initialStatements, SizeThresholds thresholds)
             throws SQLException {
         SqliteSessions.openSession(file.toString(), initialStatements.toArray(String[]::new))
                 .close();
-        return new TestOffice(TestOffice.Engine.SQLITE, file.toString(), minMergedRowCount);
+        return new TestOffice(TestOffice.Engine.SQLITE, file.toString(), thresholds);
     }
 
     private static void assertSameContent(TestOffice merged, TestOffice reference, int delivery) throws SQLException {

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -166,7 +167,7 @@ class SqliteOfficeTest {
         try (Backend backend = new SqliteBackend(Path.of(office.getTarget()));
                 Dialect dialect = backend.openWriter();
                 DatabaseWriter writer =
-                        new DatabaseWriter(dialect, "A", "source", new DriftMonitor(), OfficeDatabases.NO_PAGE_MERGE)) {
+                        new DatabaseWriter(dialect, "A", "source", new DriftMonitor(), SizeThresholds.UNREACHABLE)) {
             SqlSession.SqlAction delivery =
                     () -> writer.applyDelivery(TestSchemas.SHOP, () -> new Position(7, 2, 0), chunks, 0);
             dialect.getSession().executeSql("PRAGMA max_page_count = 100");

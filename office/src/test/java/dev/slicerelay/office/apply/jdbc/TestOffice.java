@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.CopyText;
@@ -52,7 +53,7 @@ final class TestOffice implements AutoCloseable {
 
     private final Engine engine;
     private final String target;
-    private final long minMergedRowCount;
+    private final SizeThresholds thresholds;
     private final Connection application;
     private OfficeDatabase database;
     private long expectedRowCount;
@@ -73,10 +74,14 @@ final class TestOffice implements AutoCloseable {
     }
 
     TestOffice(Engine engine, String target, long minMergedRowCount) throws SQLException {
-        this.minMergedRowCount = minMergedRowCount;
+        this(engine, target, new SizeThresholds(minMergedRowCount, SizeThresholds.DEFAULT.minArrivalOrderRowCount()));
+    }
+
+    TestOffice(Engine engine, String target, SizeThresholds thresholds) throws SQLException {
+        this.thresholds = thresholds;
         this.engine = engine;
         this.target = target;
-        database = OfficeDatabases.open(target, "A", "source", true, minMergedRowCount);
+        database = OfficeDatabases.open(target, "A", "source", true, thresholds);
         application = DriverManager.getConnection(engine == Engine.SQLITE ? "jdbc:sqlite:" + target : target);
     }
 
@@ -109,7 +114,7 @@ final class TestOffice implements AutoCloseable {
 
     void restartOffice() {
         database.close();
-        database = OfficeDatabases.open(target, "A", "source", true, minMergedRowCount);
+        database = OfficeDatabases.open(target, "A", "source", true, thresholds);
     }
 
     void deliverChanges(String... changes) {

@@ -1,0 +1,174 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.protocol.RowStub;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.ChunkBuffers;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowBlock;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Decides whether SQLite stores a table that the office has created in <em>key order</em> or in <em>arrival order</em>
+ * (docs/internals/office.md).
+ *
+ * <p>In key order, rows with scattered keys change every page. In arrival order the table has a hidden rowid and an index on its
+ * key, so they are appended. But an integer key is then no longer the rowid, on which local objects may rely.
+ */
+public final class TableOrder {
+    /** Unlike INTEGER, it does not make a key the rowid. A migration that must keep rowids uses INT. */
+    private static final String SEPARATE_KEY_TYPE = "BIGINT";
+
+    private static final int SAMPLED_CHUNK_INTERVAL = 8;
+    private static final Pattern ROWID_NAME = Pattern.compile("(?i)(?<!\\w|without\\s)(rowid|_rowid_|oid|docid)(?!\\w)");
+
+    private final Dialect dialect;
+    private final SqlSession session;
+
+    public TableOrder(Dialect dialect) {
+        this.dialect = dialect;
+        session = dialect.getSession();
+    }
+
+    /** Returns the ids of the {@code isNew} tables that get {@code minRowCount} or more scattered keys. It waits for the last chunk. */
+    public static Set<Long> findScatteredTables(
+            Schema schema, Iterable<Message.Chunk> chunks, Predicate<Table> isNew, long minRowCount) {
+        Map<Integer, KeyRuns> samples = new HashMap<>();
+        long[] rowCounts = new long[schema.tables().size()];
+        int[] chunkCounts = new int[rowCounts.length];
+        ChunkBuffers buffers = new ChunkBuffers();
+        for (Message.Chunk chunk : chunks) {
+            Table table = schema.getTable(chunk.table());
+            if (chunk.operation() == Operation.DELETE
+                    || chunk.rowCount() == 0
+                    || RowStub.findImage(chunk) != null
+                    || !isNew.test(table)) {
+                continue;
+            }
+            rowCounts[chunk.table()] += chunk.rowCount();
+            if (chunkCounts[chunk.table()]++ % SAMPLED_CHUNK_INTERVAL == 0) {
+                sampleKeys(
+                        ChunkCodec.openChunk(schema, chunk, buffers),
+                        table.keyColumns().getFirst(),
+                        samples.computeIfAbsent(chunk.table(), _ -> new KeyRuns(table)));
+            }
+        }
+        Set<Long> ids = new HashSet<>();
+        samples.forEach((table, runs) -> {
+            if (rowCounts[table] >= minRowCount && runs.areScattered()) {
+                ids.add(schema.getTable(table).id());
+            }
+        });
+        return ids;
+    }
+
+    private static void sampleKeys(RowBlock rows, int column, KeyRuns runs) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            rows.moveTo(row);
+            runs.addValue(
+                    rows.isLong(column)
+                            ? rows.getLong(column)
+                            : Hashing.addBytes(0, rows.getArray(), rows.getOffset(column), rows.getLength(column)));
+        }
+    }
+
+    /** Returns whether the key of {@code table} is its rowid in key order. */
+    static boolean hasRowidKey(Table table) {
+        List<Column> key = table.getColumns(table.keyColumns());
+        return key.size() == 1
+                && SqliteValueCodec.getDeclaredType(key.getFirst()).equals("INTEGER");
+    }
+
+    private static String getKeyName(Table table) {
+        return table.columns().get(table.keyColumns().getFirst()).name();
+    }
+
+    /** Returns the CREATE TABLE statement for {@code table}, in arrival order if {@code isScattered} and local objects allow it. */
+    String formatCreateTable(Table table, boolean isScattered) throws SQLException {
+        String statement =
+                dialect.getSchemaStatements().formatCreateTable(table) + (hasRowidKey(table) ? "" : " WITHOUT ROWID");
+        return isScattered && allowsArrivalOrder(table, statement) ? formatArrivalOrder(table, statement) : statement;
+    }
+
+    private boolean allowsArrivalOrder(Table table, String statement) throws SQLException {
+        TableName name = dialect.getTableName(table);
+        return new SqliteTableDefinition(formatArrivalOrder(table, statement))
+                        .findRowidName()
+                        .isPresent()
+                && (!hasRowidKey(table)
+                        || (listRowidUsers(name).isEmpty()
+                                && new FullTextContent(dialect)
+                                        .listIndexesByRowid(name)
+                                        .isEmpty()));
+    }
+
+    /** Returns the CREATE TABLE {@code statement} of {@code table} in key order, edited for arrival order. */
+    private String formatArrivalOrder(Table table, String statement) {
+        SqliteTableDefinition definition = new SqliteTableDefinition(statement);
+        definition.setWithoutRowid(false);
+        if (hasRowidKey(table)) {
+            definition.setColumnType(getKeyName(table), SEPARATE_KEY_TYPE);
+        }
+        return definition.formatStatement(dialect.getTableName(table));
+    }
+
+    /** Returns the definitions of the objects that name both {@code table} and a rowid, which may be that of another table. */
+    private List<String> listRowidUsers(TableName table) throws SQLException {
+        return session.queryList("SELECT sql FROM sqlite_schema WHERE sql NOTNULL", result -> result.getString(1)).stream()
+                .filter(sql -> FullTextContent.mentionsName(sql, table.name())
+                        && ROWID_NAME.matcher(sql).find())
+                .toList();
+    }
+
+    /** Returns false if no table {@link #needsKeyOrder}. */
+    public boolean hasFullTextIndexes() throws SQLException {
+        return !new FullTextContent(dialect).readIndexes().isEmpty();
+    }
+
+    /**
+     * Returns whether the key of a table in arrival order must become its rowid, because a full-text index reads the table by rowid,
+     * and its triggers and queries may name the key instead. It must not if another object may have stored the present rowids.
+     */
+    public boolean needsKeyOrder(Table table, LocalTable local) throws SQLException {
+        if (!local.managed()
+                || !hasRowidKey(table)
+                || !local.getPrimaryKey().equals(List.of(getKeyName(table)))
+                || !local.getColumn(getKeyName(table)).type().equals(SEPARATE_KEY_TYPE)) {
+            return false;
+        }
+        List<String> indexes = new FullTextContent(dialect).listIndexesByRowid(local.name());
+        return !indexes.isEmpty()
+                && listRowidUsers(local.name()).stream()
+                        .allMatch(sql -> indexes.stream().anyMatch(index -> FullTextContent.mentionsName(sql, index)));
+    }
+
+    /** Rebuilds a table that {@link #needsKeyOrder} and its full-text indexes, in a transaction with foreign keys suspended. */
+    public void restoreKeyOrder(Table table) throws SQLException {
+        TableName name = dialect.getTableName(table);
+        SqliteSchemaStatements statements = new SqliteSchemaStatements(dialect);
+        SqliteTableDefinition definition = statements.readDefinition(name);
+        String rowid = definition.findRowidName().orElse("");
+        String key = getKeyName(table);
+        definition.setColumnType(key, "INTEGER");
+        statements.rebuildTable(name, definition, column -> SqlText.quoteName(column.equals(rowid) ? key : column));
+        for (String index : new FullTextContent(dialect).listIndexesByRowid(name)) {
+            session.executeSql(FullTextContent.formatRebuild(index));
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A large table with scattered keys is stored in arrival order, by page merges and by SQL alike. */
+@ParameterizedClass
+@ValueSource(longs = {500, OfficeDatabases.NO_PAGE_MERGE})
+class TableOrderTest {
+    private static final int ROW_COUNT = 2000;
+    private static final String CREATE_SEARCH = "CREATE VIRTUAL TABLE search USING fts5(name, content='item')";
+    private static final String CREATE_TRIGGER =
+            "CREATE TRIGGER index_item AFTER INSERT ON item BEGIN INSERT INTO search (rowid, name) VALUES (new.id, new.name); END";
+
+    @Parameter
+    long minMergedRowCount;
+
+    private TestOffice office;
+
+    @BeforeEach
+    void openOffice(@TempDir Path directory) throws SQLException {
+        office = new TestOffice(
+                TestOffice.Engine.SQLITE,
+                directory.resolve("office.db").toString(),
+                new SizeThresholds(minMergedRowCount, 1000));
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; name text"));
+    }
+
+    @AfterEach
+    void checkAndCloseOffice() throws SQLException {
+        try (TestOffice closed = office) {
+            assertThat(closed.queryRows("PRAGMA integrity_check")).containsExactly("ok");
+            assertThat(closed.listExceptions()).isEmpty();
+        }
+    }
+
+    @Test
+    void onlyLargeTablesWithScatteredKeysGetArrivalOrder() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "sparse: id bigint",
+                "dense: id bigint",
+                "small: id bigint",
+                "random: id uuid",
+                "named: id text",
+                "grouped: list text key; product bigint key",
+                "ungrouped: product bigint key; list text key"));
+        office.setExpectedRowCount(7 * ROW_COUNT);
+        office.deliverChanges(IntStream.range(0, ROW_COUNT)
+                .boxed()
+                .flatMap(row -> List.of(
+                        "+sparse|" + 3 * row,
+                        "+dense|" + (row + row / 1000 * 5000),
+                        "+random|" + new UUID(row, row),
+                        "+named|name" + (10_000 + row),
+                        "+grouped|list" + row / 1000 + "|" + 3 * row,
+                        "+ungrouped|" + row / 2 * 3 + "|list" + row % 2,
+                        "+small|" + 3 * row)
+                        .subList(0, row < 999 ? 7 : 6)
+                        .stream())
+                .toList());
+
+        assertThat(listArrivalOrderedTables()).containsExactly("named", "random", "sparse", "ungrouped");
+    }
+
+    @Test
+    void scatteredGainAppendsItsRowsAndKeepsTheOthersRowids() throws SQLException {
+        loadItems();
+        List<String> rowids = office.queryRows("SELECT rowid, id FROM item ORDER BY rowid");
+
+        deliverRows(row -> row % 100 == 0 ? "~item|" + 4 * row + "|renamed" : "+item|" + (4 * row + 1) + "|new");
+        office.executeSql("VACUUM");
+
+        assertThat(office.queryRows("SELECT rowid, id FROM item ORDER BY rowid"))
+                .hasSize(2 * ROW_COUNT - 20)
+                .startsWith(rowids.toArray(String[]::new));
+        assertThat(office.queryRows("SELECT count(*) FROM item WHERE name = 'renamed'"))
+                .containsExactly("20");
+        assertThat(office.findMergeWarning()).isEmpty();
+    }
+
+    @Test
+    void localColumnsAndForeignKeysFollowTheKey() throws SQLException {
+        loadItems();
+        office.executeSql(
+                "ALTER TABLE item ADD COLUMN shelf TEXT",
+                "UPDATE item SET shelf = 'A12' WHERE id = 40",
+                "CREATE TABLE note (item_id INTEGER REFERENCES item)",
+                "INSERT INTO note VALUES (8)");
+
+        deliverRows(row -> "-item|" + 4 * row);
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|8");
+        deliverRows(row -> "+item|" + 4 * row + "|again");
+
+        assertThat(office.queryRows("SELECT id, shelf FROM item WHERE shelf NOTNULL"))
+                .containsExactly("40|A12");
+    }
+
+    @Test
+    void tableWhoseRowidALocalObjectNamesKeepsKeyOrder() throws SQLException {
+        office.executeSql("CREATE VIEW numbered AS SELECT rowid AS number FROM item");
+
+        loadItems();
+
+        assertThat(office.queryRows("SELECT max(number) FROM numbered")).containsExactly("7996");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fullTextIndexByRowidRestoresKeyOrder(boolean isIdle) throws SQLException {
+        loadItems();
+        office.executeSql(
+                "ALTER TABLE item ADD COLUMN shelf TEXT",
+                "UPDATE item SET shelf = 'A12' WHERE id = 28",
+                CREATE_SEARCH,
+                CREATE_TRIGGER,
+                "INSERT INTO search (search) VALUES ('rebuild')");
+
+        if (isIdle) {
+            office.getDatabase().storeFreshness(Instant.now());
+        } else {
+            office.setExpectedRowCount(1);
+            office.deliverChanges("+item|5|other");
+        }
+
+        assertThat(office.queryRows("SELECT id, shelf FROM search('name7') s JOIN item ON id = s.rowid"))
+                .containsExactly("28|A12");
+        office.executeSql("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
+    }
+
+    @Test
+    void fullTextIndexByKeyKeepsArrivalOrder() throws SQLException {
+        loadItems();
+        office.executeSql(
+                CREATE_SEARCH.replace(")", ", content_rowid='id')"),
+                CREATE_TRIGGER,
+                "INSERT INTO search (search) VALUES ('rebuild')");
+
+        deliverRows(row -> "+item|" + (4 * row + 1) + "|new" + row);
+
+        assertThat(listArrivalOrderedTables()).containsExactly("item");
+        assertThat(office.queryRows("SELECT rowid FROM search('new7 OR name7')"))
+                .containsExactly("28", "29");
+    }
+
+    @Test
+    void rowidsStayIfAnotherObjectMayHaveStoredThem() throws SQLException {
+        loadItems();
+        office.executeSql(
+                "CREATE TABLE seen (number)",
+                "CREATE TRIGGER watch AFTER INSERT ON item BEGIN INSERT INTO seen VALUES (new.rowid); END",
+                CREATE_SEARCH);
+
+        office.getDatabase().storeFreshness(Instant.now());
+
+        assertThat(listArrivalOrderedTables()).containsExactly("item");
+    }
+
+    private void loadItems() {
+        deliverRows(row -> "+item|" + 4 * row + "|name" + row);
+    }
+
+    private void deliverRows(IntFunction<String> changes) {
+        office.setExpectedRowCount(ROW_COUNT);
+        office.deliverChanges(IntStream.range(0, ROW_COUNT).mapToObj(changes).toList());
+    }
+
+    private List<String> listArrivalOrderedTables() throws SQLException {
+        return office.queryRows("""
+                SELECT t.name FROM pragma_table_list t, pragma_index_list(t.name) i
+                WHERE t.type = 'table' AND NOT t.wr AND i.origin = 'pk' AND t.name NOT GLOB '_slicerelay*' ORDER BY 1""");
+    }
+}
