@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
@@ -25,6 +24,7 @@ import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.strategy.ApplyStrategy;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import dev.slicerelay.office.apply.strategy.StrategySelector;
 import dev.slicerelay.office.apply.strategy.StrategySelector.SchemaChange;
@@ -246,7 +246,8 @@ final class DatabaseWriter implements AutoCloseable {
         restoreKeyOrders();
         if (!schema.equals(storedSchema)) {
             executor.invalidateBinding();
-            executor.setScatteredTables(tableOrders.findScatteredTables(local.schema(), schema, chunks, expectedRowCount));
+            executor.setScatteredTables(
+                    tableOrders.findScatteredTables(local.schema(), schema, chunks, expectedRowCount));
             runOrInvalidate(() -> dialect.getUserTypes().prepareTypes(local.schema(), schema));
         }
         TransactionWork work = new TransactionWork(

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.model.KeyComparisons;
@@ -12,6 +11,7 @@ import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.sql.SQLException;

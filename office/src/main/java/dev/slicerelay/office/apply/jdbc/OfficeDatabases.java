@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.model.Secrets;
@@ -8,6 +7,7 @@ import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.postgres.PostgresBackend;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -44,7 +44,12 @@ public final class OfficeDatabases {
      */
     public static OfficeDatabase open(
             String target, String officeId, String sourceId, boolean adopt, long minMergedRowCount) {
-        return open(target, officeId, sourceId, adopt, new SizeThresholds(minMergedRowCount, SizeThresholds.DEFAULT.minArrivalOrderRowCount()));
+        return open(
+                target,
+                officeId,
+                sourceId,
+                adopt,
+                new SizeThresholds(minMergedRowCount, SizeThresholds.DEFAULT.minArrivalOrderRowCount()));
     }
 
     static OfficeDatabase open(
@@ -52,7 +57,10 @@ public final class OfficeDatabases {
         SqliteBackend.requireSafeDriver();
         Backend backend = createBackend(target);
         JdbcOfficeDatabase database = new JdbcOfficeDatabase(
-                backend, officeId, sourceId, backend instanceof SqliteBackend ? thresholds : SizeThresholds.UNREACHABLE);
+                backend,
+                officeId,
+                sourceId,
+                backend instanceof SqliteBackend ? thresholds : SizeThresholds.UNREACHABLE);
         try {
             if (!adopt) {
                 database.forbidAdoption();

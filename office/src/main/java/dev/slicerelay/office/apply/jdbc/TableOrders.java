@@ -36,12 +36,14 @@ final class TableOrders {
         Set<Long> storedIds = stored.tables().stream().map(Table::id).collect(Collectors.toSet());
         return rowCount < minRowCount || delivered.tables().stream().allMatch(table -> storedIds.contains(table.id()))
                 ? Set.of()
-                : TableOrder.findScatteredTables(delivered, chunks, table -> !storedIds.contains(table.id()), minRowCount);
+                : TableOrder.findScatteredTables(
+                        delivered, chunks, table -> !storedIds.contains(table.id()), minRowCount);
     }
 
     /** Returns whether the catalog has changed since {@link #restoreKeyOrders}. */
     boolean isCatalogUnchecked() throws SQLException {
-        return !dialect.getTransactions().hasConcurrentWriters() && dialect.readCatalogVersion() != checkedCatalogVersion;
+        return !dialect.getTransactions().hasConcurrentWriters()
+                && dialect.readCatalogVersion() != checkedCatalogVersion;
     }
 
     /** Commits a rebuild of each table that {@link TableOrder#needsKeyOrder}. {@code pollWrites} runs before and after each. */

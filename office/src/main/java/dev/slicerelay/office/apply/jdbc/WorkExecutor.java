@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import java.util.Set;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

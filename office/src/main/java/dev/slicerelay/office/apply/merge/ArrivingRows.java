@@ -96,7 +96,8 @@ final class ArrivingRows implements ChangeListener {
     }
 
     /** Adds a chunk of inserts or updates, and returns its provisional rowids. */
-    RowidSource addChunk(ChunkRun.ChunkSource source, int chunkRowCount, Function<RowidSource, RecordEncoder> encoders) {
+    RowidSource addChunk(
+            ChunkRun.ChunkSource source, int chunkRowCount, Function<RowidSource, RecordEncoder> encoders) {
         if (chunkRowCount > Integer.MAX_VALUE - rowCount) {
             throw new MergeDeclinedException(layout.getName(), "has more than " + rowCount + " changes");
         }
@@ -117,7 +118,9 @@ final class ArrivingRows implements ChangeListener {
     /** Merges the key's index, and adds the table's changes to its {@link RowChanges}. */
     void mergeKeys(DatabaseEditor editor, LayoutCatalog catalog, EntryChanges[] preparedProjections)
             throws IOException {
-        if (editor.openCursor(catalog.getRootPage(layout.tree()), KeyOrder.ROWID).findMaxRowid() >= firstRowid) {
+        if (editor.openCursor(catalog.getRootPage(layout.tree()), KeyOrder.ROWID)
+                        .findMaxRowid()
+                >= firstRowid) {
             throw new MergeDeclinedException(layout.getName(), "has a row that another program has just inserted");
         }
         ChangeSorter sorter = keys.getSorter();

@@ -1,8 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Arrays;
-import java.sql.SQLException;
-import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
@@ -12,10 +9,13 @@ import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.ChangeSorter;
+import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.KeySequence;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,13 @@ final class ChunkConverter {
 
     /** Must precede {@link TableMerge#trackValues}. Instances may share {@code batch} and {@code idleBuffers}. */
     ChunkConverter(
-            ValueCodec codec, Table table, TableMerge merge, LayoutCatalog catalog, RecordBatch batch, Deque<ChunkBuffers> idleBuffers) throws SQLException {
+            ValueCodec codec,
+            Table table,
+            TableMerge merge,
+            LayoutCatalog catalog,
+            RecordBatch batch,
+            Deque<ChunkBuffers> idleBuffers)
+            throws SQLException {
         this.idleBuffers = idleBuffers;
         this.codec = codec;
         this.table = table;

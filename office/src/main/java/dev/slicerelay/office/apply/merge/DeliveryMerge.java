@@ -96,7 +96,8 @@ final class DeliveryMerge {
             }
             Table table = schema.getTable(tableIndex);
             TableMerge merge = createMerge(table, catalog.getLayout(getTableName(tableIndex)));
-            converter = new ChunkConverter(dialect.getRowStatements().getCodec(), table, merge, catalog, rowBuffer, idleBuffers);
+            converter = new ChunkConverter(
+                    dialect.getRowStatements().getCodec(), table, merge, catalog, rowBuffer, idleBuffers);
             validator.watchTable(merge);
             converters.put(tableIndex, converter);
         }

@@ -77,13 +77,18 @@ final class LayoutCatalog {
 
     /** Returns the largest rowid of a table, or 0 if that is negative, the table is empty, or a first load is about to create it. */
     long readMaxRowid(TableLayout layout) throws SQLException {
-        if (!session.hasRows("SELECT 1 FROM pragma_table_info(?)", layout.getName().name())) {
+        if (!session.hasRows(
+                "SELECT 1 FROM pragma_table_info(?)", layout.getName().name())) {
             return 0;
         }
         String rowid = new SqliteTableDefinition(layout.local().definition())
                 .findRowidName()
-                .orElseThrow(() -> new MergeDeclinedException(layout.getName(), "has columns named rowid, _rowid_ and oid"));
-        return Math.max(0, session.queryLong("SELECT max(" + rowid + ") FROM " + layout.getName().toSql()));
+                .orElseThrow(
+                        () -> new MergeDeclinedException(layout.getName(), "has columns named rowid, _rowid_ and oid"));
+        return Math.max(
+                0,
+                session.queryLong(
+                        "SELECT max(" + rowid + ") FROM " + layout.getName().toSql()));
     }
 
     List<LocalForeignKey> getForeignKeys() {

@@ -1,12 +1,12 @@
 package dev.slicerelay.office.apply.merge;
 
-import org.jspecify.annotations.Nullable;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of a chunk as the changes of one b-tree. */
 interface RecordEncoder {
@@ -38,7 +38,10 @@ interface RecordEncoder {
     }
 
     /** Whole rows, with the defaults of local columns. {@code rowids} is null for a table WITHOUT ROWID. */
-    record Rows(List<FieldEncoder> fields, TableMerge merge, @Nullable RowidSource rowids) implements RecordEncoder {
+    record Rows(
+            List<FieldEncoder> fields,
+            TableMerge merge,
+            @Nullable RowidSource rowids) implements RecordEncoder {
         @Override
         public void encodeBatch(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
             TableLayout layout = merge.getLayout();

@@ -2,18 +2,10 @@ package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.ChangeSorter;
-import dev.slicerelay.sqlitefile.Collation;
-import dev.slicerelay.sqlitefile.DatabaseEditor;
-import dev.slicerelay.sqlitefile.KeyOrder;
-import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
-import dev.slicerelay.sqlitefile.RecordWriter;
 import dev.slicerelay.sqlitefile.SortSpace;
-import dev.slicerelay.sqlitefile.SortedRun;
-import dev.slicerelay.sqlitefile.TreeCursor;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The last change of each key of one table, in the order of the table's b-tree.

@@ -1,8 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Deque;
 import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.sqlitefile.ChangeCursor;
@@ -20,7 +17,10 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,7 +145,8 @@ final class TableMerge implements ChangeListener {
         }
         Collation[] collations = new Collation[entryFields.size()];
         Arrays.fill(collations, Collation.BINARY);
-        return addProjection(entryFields, KeyOrder.createIndexOrder(collations, new boolean[collations.length]), filter);
+        return addProjection(
+                entryFields, KeyOrder.createIndexOrder(collations, new boolean[collations.length]), filter);
     }
 
     /** Returns whether {@code projection} has all its added entries before the merge. Must follow {@link #sortChanges}. */

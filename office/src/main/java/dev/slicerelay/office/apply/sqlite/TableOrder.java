@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
-import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalTable;
@@ -15,6 +14,7 @@ import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.protocol.RowStub;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +36,8 @@ public final class TableOrder {
     private static final String SEPARATE_KEY_TYPE = "BIGINT";
 
     private static final int SAMPLED_CHUNK_INTERVAL = 8;
-    private static final Pattern ROWID_NAME = Pattern.compile("(?i)(?<!\\w|without\\s)(rowid|_rowid_|oid|docid)(?!\\w)");
+    private static final Pattern ROWID_NAME =
+            Pattern.compile("(?i)(?<!\\w|without\\s)(rowid|_rowid_|oid|docid)(?!\\w)");
 
     private final Dialect dialect;
     private final SqlSession session;
@@ -130,7 +131,9 @@ public final class TableOrder {
 
     /** Returns the definitions of the objects that name both {@code table} and a rowid, which may be that of another table. */
     private List<String> listRowidUsers(TableName table) throws SQLException {
-        return session.queryList("SELECT sql FROM sqlite_schema WHERE sql NOTNULL", result -> result.getString(1)).stream()
+        return session
+                .queryList("SELECT sql FROM sqlite_schema WHERE sql NOTNULL", result -> result.getString(1))
+                .stream()
                 .filter(sql -> FullTextContent.mentionsName(sql, table.name())
                         && ROWID_NAME.matcher(sql).find())
                 .toList();

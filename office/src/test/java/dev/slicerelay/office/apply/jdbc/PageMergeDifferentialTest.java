@@ -1,9 +1,9 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -36,9 +36,14 @@ class PageMergeDifferentialTest {
         RandomLocalAdditions additions = new RandomLocalAdditions(random, slice);
         List<String> initialStatements = additions.listInitialStatements();
         long minArrivalOrderRowCount = seed % 4 < 2 ? Long.MAX_VALUE : 0;
-        try (TestOffice merged = openOffice(directory.resolve("merged.db"), initialStatements, new SizeThresholds(0, minArrivalOrderRowCount));
-                TestOffice reference =
-                        openOffice(directory.resolve("sql.db"), initialStatements, new SizeThresholds(OfficeDatabases.NO_PAGE_MERGE, minArrivalOrderRowCount))) {
+        try (TestOffice merged = openOffice(
+                        directory.resolve("merged.db"),
+                        initialStatements,
+                        new SizeThresholds(0, minArrivalOrderRowCount));
+                TestOffice reference = openOffice(
+                        directory.resolve("sql.db"),
+                        initialStatements,
+                        new SizeThresholds(OfficeDatabases.NO_PAGE_MERGE, minArrivalOrderRowCount))) {
             merged.setSchema(slice.getSchema());
             reference.setSchema(slice.getSchema());
             boolean isRestricted = false;

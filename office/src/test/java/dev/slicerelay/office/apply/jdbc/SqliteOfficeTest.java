@@ -3,13 +3,13 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
 import dev.slicerelay.office.apply.sqlite.WalCheckpointer;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import java.nio.file.Path;
 import java.sql.SQLException;

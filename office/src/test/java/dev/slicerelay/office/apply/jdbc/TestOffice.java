@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.CopyText;
@@ -15,6 +14,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
