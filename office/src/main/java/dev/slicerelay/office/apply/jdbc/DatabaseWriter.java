@@ -4,12 +4,10 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.RemovalRefusedException;
-import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
@@ -22,7 +20,6 @@ import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
-import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.strategy.ApplyStrategy;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.office.apply.strategy.SqlAttempt;
@@ -38,7 +35,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +56,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final StrategySelector selector;
     private final DeliveredRowReader rowReader;
     private final PageMerger merger;
+    private final ChildIndexer childIndexer;
     private final TableOrders tableOrders;
     private final MergeReporter mergeReporter = new MergeReporter();
     private final RetryPass retryPass = new RetryPass();
@@ -70,7 +67,6 @@ final class DatabaseWriter implements AutoCloseable {
     private Message.RemovalLimits removalLimits = Message.RemovalLimits.NONE;
     private boolean usable = true;
     private boolean mayBeDamaged;
-    private boolean mayHaveChildIndexes = true;
 
     /** Takes ownership of {@code dialect}, unless it throws. */
     DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift, SizeThresholds thresholds)
@@ -80,9 +76,13 @@ final class DatabaseWriter implements AutoCloseable {
         stateTables = new StateTables(dialect);
         orphanedTables = new OrphanedTables(dialect);
         executor = new WorkExecutor(dialect, stateTables, drift);
+        childIndexer = new ChildIndexer(dialect, executor, this::pollExternalWrites, this::runOrInvalidate);
         rowReader = new DeliveredRowReader(dialect);
         selector = new StrategySelector(dialect, thresholds.minMergedRowCount());
-        tableOrders = new TableOrders(dialect, thresholds.minArrivalOrderRowCount());
+        tableOrders = new TableOrders(dialect, thresholds.minArrivalOrderRowCount(), this::runOrInvalidate, () -> {
+            checkStorage();
+            pollExternalWrites();
+        });
         merger = new PageMerger(dialect, stateTables);
         dialect.getTransactions().beginTransaction();
         stateTables.claimDatabase(officeId, sourceId);
@@ -172,22 +172,8 @@ final class DatabaseWriter implements AutoCloseable {
         }
     }
 
-    /** Changes the order in which tables are stored, where that is due. It follows a commit, so it does not throw. */
     void reviseTableOrders() {
-        try {
-            restoreKeyOrders();
-        } catch (SQLException e) {
-            LOG.warn("Cannot change the storage order of a table, will retry: {}", dialect.describeError(e));
-        }
-    }
-
-    private void restoreKeyOrders() throws SQLException {
-        if (tableOrders.isCatalogUnchecked()) {
-            runOrInvalidate(() -> tableOrders.restoreKeyOrders(local.schema(), () -> {
-                checkStorage();
-                pollExternalWrites();
-            }));
-        }
+        tableOrders.reviseOrders(local.schema());
     }
 
     void storeFreshness(Instant time) throws SQLException {
@@ -205,7 +191,7 @@ final class DatabaseWriter implements AutoCloseable {
             }
         } catch (SQLException e) {
             LOG.info("Cannot update _slicerelay_freshness, will retry: {}", dialect.describeError(e));
-            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+            endTransaction();
         }
     }
 
@@ -213,7 +199,7 @@ final class DatabaseWriter implements AutoCloseable {
         try {
             rowReader.readRows(local.schema(), local.pending(), table, keys, consumer);
         } finally {
-            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+            endTransaction();
             runOrInvalidate(local.pending()::rollbackTransaction);
         }
     }
@@ -225,7 +211,7 @@ final class DatabaseWriter implements AutoCloseable {
         try {
             return stateTables.readExceptionPage(local.schema(), cursor, limit);
         } finally {
-            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+            endTransaction();
         }
     }
 
@@ -243,7 +229,7 @@ final class DatabaseWriter implements AutoCloseable {
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
         }
-        restoreKeyOrders();
+        tableOrders.restoreKeyOrders(local.schema());
         if (!schema.equals(storedSchema)) {
             executor.invalidateBinding();
             executor.setScatteredTables(
@@ -258,7 +244,7 @@ final class DatabaseWriter implements AutoCloseable {
                 true,
                 chunks);
         try {
-            indexChildren(work, expectedRowCount);
+            childIndexer.createIndexes(work, storedSchema, expectedRowCount);
             switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
                 case ApplyStrategy.Sql strategy -> runWork(work, strategy);
                 case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
@@ -272,68 +258,9 @@ final class DatabaseWriter implements AutoCloseable {
         }
     }
 
-    /** In SQLite, an index would prevent an application's DROP COLUMN. It may follow a commit, so it does not throw. */
     private void dropChildIndexes() {
-        if (!mayHaveChildIndexes || !isUsable() || dialect.getTransactions().hasConcurrentWriters()) {
-            return;
-        }
-        try {
-            runOrInvalidate(() -> {
-                for (String name : dialect.getSession()
-                        .queryList(
-                                "SELECT name FROM sqlite_schema WHERE type = 'index' AND name GLOB ?",
-                                result -> result.getString(1),
-                                ChildIndexes.NAME_PREFIX + "*")) {
-                    dialect.getTransactions().beginTransaction();
-                    commitIndexChange("DROP INDEX IF EXISTS " + SqlText.quoteName(name));
-                }
-            });
-            mayHaveChildIndexes = false;
-        } catch (SQLException e) {
-            LOG.warn("Reopening the office database after a failure to drop an index: {}", dialect.describeError(e));
-        }
-    }
-
-    private void commitIndexChange(String statement) throws SQLException {
-        if (dialect.getTransactions().hasConcurrentWriters()) {
-            // Local writers queue behind the lock request.
-            dialect.getSession().executeSql("SET LOCAL lock_timeout = '2s'");
-        } else {
-            pollExternalWrites();
-        }
-        dialect.getSession().executeSql(statement);
-        dialect.getTransactions().commitTransaction();
-        dialect.getWriteMonitor().recordCommit();
-        executor.invalidateBinding();
-    }
-
-    /** Commits each of the {@link ChildIndexes} by itself, so that its table lock ends before {@code work} of {@code rowCount} rows. */
-    private void indexChildren(TransactionWork work, long rowCount) throws SQLException {
-        if (storedSchema == null
-                || (work.schema().equals(storedSchema)
-                        && (rowCount < ChildIndexes.MIN_SCAN_COUNT || executor.hasOnlyIndexedForeignKeys(rowCount)))) {
-            return;
-        }
-        List<String> statements = List.of();
-        try {
-            LocalCatalog catalog = executor.findCatalog(dialect.readCatalogVersion());
-            statements = new ChildIndexes(dialect, work, storedSchema.tables().size())
-                    .listStatements(catalog == null ? dialect.readCatalog() : catalog);
-        } catch (SQLException e) {
-            LOG.debug("Cannot look for local foreign keys without an index", e);
-        } finally {
-            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
-        }
-        for (String statement : statements) {
-            dialect.getTransactions().beginTransaction();
-            try {
-                mayHaveChildIndexes = true;
-                commitIndexChange(statement);
-                LOG.debug("Indexed a local foreign key: {}", statement);
-            } catch (SQLException e) {
-                LOG.warn("A local foreign key slows removals, and {} failed: {}", statement, dialect.describeError(e));
-                runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
-            }
+        if (isUsable()) {
+            childIndexer.dropIndexes();
         }
     }
 
@@ -396,7 +323,7 @@ final class DatabaseWriter implements AutoCloseable {
         try {
             return RemovalCheck.allowsMerge(dialect, executor, storedSchema, removalLimits);
         } finally {
-            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+            endTransaction();
         }
     }
 
@@ -433,7 +360,7 @@ final class DatabaseWriter implements AutoCloseable {
         TransactionWork work =
                 new TransactionWork(storedSchema, local, retryPass.createStep(local.pending()), state::position, false);
         checkStorage();
-        indexChildren(work, getExceptionCount(ExceptionEntry.State.RETAINED));
+        childIndexer.createIndexes(work, storedSchema, getExceptionCount(ExceptionEntry.State.RETAINED));
         runWork(work, ApplyStrategy.Isolating.SAVEPOINTS);
         if (!retryPass.hasMoreSteps()) {
             dropChildIndexes();
@@ -477,7 +404,8 @@ final class DatabaseWriter implements AutoCloseable {
                         storedSchema,
                         work.schema(),
                         work.isDelivery() ? removalLimits : Message.RemovalLimits.NONE);
-                SqlAction attachChildren = dialect.detachInheritanceChildren(listChangedTables(work));
+                SqlAction attachChildren = dialect.detachInheritanceChildren(
+                        compareSchema(work.schema()) == SchemaChange.MIGRATION ? work.listChangedTables() : List.of());
                 Optional<WorkExecutor.Result> result = executor.executeWork(work, attempt, storedSchema);
                 attachChildren.run();
                 if (result.isPresent()) {
@@ -506,30 +434,9 @@ final class DatabaseWriter implements AutoCloseable {
         throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
     }
 
-    /** Returns the tables, as stored, that {@code work} delivers with another definition. */
-    private List<Table> listChangedTables(TransactionWork work) {
-        if (compareSchema(work.schema()) != SchemaChange.MIGRATION) {
-            return List.of();
-        }
-        Schema previous = work.previous().schema();
-        SchemaDiff diff = SchemaDiff.between(previous, work.schema());
-        return IntStream.range(0, previous.tables().size())
-                .filter(index -> diff.getNextIndex(index) != SchemaDiff.ABSENT)
-                .mapToObj(previous::getTable)
-                .filter(table -> !work.schema().tables().contains(table))
-                .toList();
-    }
-
     private SqlAttempt beginAttempt(ApplyStrategy.Sql strategy, SchemaChange schemaChange) throws SQLException {
-        boolean isBulk = strategy instanceof ApplyStrategy.Bulk;
-        // A migration may rebuild a table by dropping it, which would cascade.
-        ForeignKeys foreignKeys =
-                isBulk || schemaChange == SchemaChange.MIGRATION ? ForeignKeys.SUSPENDED : ForeignKeys.ENFORCED;
-        if (strategy == ApplyStrategy.Isolating.ORPHAN_SCAN) {
-            foreignKeys = ForeignKeys.SCANNED;
-        }
-        boolean isFirstLoad = strategy instanceof ApplyStrategy.Direct && schemaChange == SchemaChange.FIRST_SCHEMA;
-        dialect.getTransactions().beginTransaction(foreignKeys, isBulk || isFirstLoad);
+        ForeignKeys foreignKeys = StrategySelector.selectForeignKeys(strategy, schemaChange);
+        dialect.getTransactions().beginTransaction(foreignKeys, StrategySelector.isLoad(strategy, schemaChange));
         boolean mayMaskViolations = false;
         if (dialect.getTransactions().canMaskViolations()) {
             pollExternalWrites();
@@ -590,6 +497,10 @@ final class DatabaseWriter implements AutoCloseable {
             usable = false;
             return Optional.of(e);
         }
+    }
+
+    private void endTransaction() throws SQLException {
+        runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
     }
 
     private void runOrInvalidate(SqlAction action) throws SQLException {

@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sqlite.TableOrder;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
@@ -22,10 +23,20 @@ final class TableOrders {
     private final Dialect dialect;
     private final TableOrder order;
     private final long minRowCount;
+    private final SqlConsumer<SqlAction> guard;
+    private final SqlAction pollWrites;
     private long checkedCatalogVersion = -1;
 
-    /** {@code minRowCount} is the size of the smallest table in arrival order. */
-    TableOrders(Dialect dialect, long minRowCount) {
+    /**
+     * Creates an instance for the write connection {@code dialect}.
+     *
+     * @param minRowCount the size of the smallest table in arrival order
+     * @param guard runs an action whose failure makes the connection unusable
+     * @param pollWrites looks for other connections' writes and for damage, before and after each change of order
+     */
+    TableOrders(Dialect dialect, long minRowCount, SqlConsumer<SqlAction> guard, SqlAction pollWrites) {
+        this.guard = guard;
+        this.pollWrites = pollWrites;
         this.dialect = dialect;
         this.minRowCount = minRowCount;
         order = new TableOrder(dialect);
@@ -40,20 +51,26 @@ final class TableOrders {
                         delivered, chunks, table -> !storedIds.contains(table.id()), minRowCount);
     }
 
-    /** Returns whether the catalog has changed since {@link #restoreKeyOrders}. */
-    boolean isCatalogUnchecked() throws SQLException {
-        return !dialect.getTransactions().hasConcurrentWriters()
-                && dialect.readCatalogVersion() != checkedCatalogVersion;
+    /** Makes each change of order that is due. It follows a commit, so it does not throw. */
+    void reviseOrders(Schema schema) {
+        try {
+            restoreKeyOrders(schema);
+        } catch (SQLException e) {
+            LOG.warn("Cannot change the storage order of a table, will retry: {}", dialect.describeError(e));
+        }
     }
 
-    /** Commits a rebuild of each table that {@link TableOrder#needsKeyOrder}. {@code pollWrites} runs before and after each. */
-    void restoreKeyOrders(Schema schema, SqlAction pollWrites) throws SQLException {
+    /** Commits a rebuild of each table that {@link TableOrder#needsKeyOrder}. */
+    void restoreKeyOrders(Schema schema) throws SQLException {
+        if (dialect.getTransactions().hasConcurrentWriters()) {
+            return;
+        }
         long version = dialect.readCatalogVersion();
-        if (order.hasFullTextIndexes()) {
+        if (version != checkedCatalogVersion && order.hasFullTextIndexes()) {
             LocalCatalog catalog = dialect.readCatalog();
             for (Table table : schema.tables()) {
                 if (needsKeyOrder(table, catalog)) {
-                    restoreKeyOrder(table, pollWrites);
+                    guard.accept(() -> restoreKeyOrder(table));
                 }
             }
         }
@@ -65,7 +82,7 @@ final class TableOrders {
         return local != null && order.needsKeyOrder(table, local);
     }
 
-    private void restoreKeyOrder(Table table, SqlAction pollWrites) throws SQLException {
+    private void restoreKeyOrder(Table table) throws SQLException {
         try {
             dialect.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, false);
             pollWrites.run();

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.strategy;
 
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import java.sql.SQLException;
 
 /** Selects the fastest strategy that a delivery is eligible for. */
@@ -30,6 +31,23 @@ public final class StrategySelector {
             throws SQLException {
         ApplyStrategy.Sql sql = selectSqlStrategy(schemaChange, rowCount, storedRowCount);
         return rowCount >= minMergedRowCount ? new ApplyStrategy.PageMerge(sql) : sql;
+    }
+
+    /** Returns how the transaction of {@code strategy} enforces foreign keys. */
+    public static ForeignKeys selectForeignKeys(ApplyStrategy.Sql strategy, SchemaChange schemaChange) {
+        if (strategy == ApplyStrategy.Isolating.ORPHAN_SCAN) {
+            return ForeignKeys.SCANNED;
+        }
+        // A migration may rebuild a table by dropping it, which would cascade.
+        return strategy instanceof ApplyStrategy.Bulk || schemaChange == SchemaChange.MIGRATION
+                ? ForeignKeys.SUSPENDED
+                : ForeignKeys.ENFORCED;
+    }
+
+    /** Returns whether the transaction of {@code strategy} writes many rows without savepoints. */
+    public static boolean isLoad(ApplyStrategy.Sql strategy, SchemaChange schemaChange) {
+        return strategy instanceof ApplyStrategy.Bulk
+                || (strategy instanceof ApplyStrategy.Direct && schemaChange == SchemaChange.FIRST_SCHEMA);
     }
 
     private ApplyStrategy.Sql selectSqlStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)
