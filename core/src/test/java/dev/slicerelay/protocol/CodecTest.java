@@ -103,7 +103,7 @@ class CodecTest {
                 .toArray(byte[][]::new);
     }
 
-    private static void fuzzDecoder(Random random, byte[] valid, Consumer<byte[]> decoder) {
+    static void fuzzDecoder(Random random, byte[] valid, Consumer<byte[]> decoder) {
         for (int iteration = 0; iteration < MUTATION_COUNT; iteration++) {
             byte[] input = mutateBytes(random, valid);
             Throwable failure = catchThrowable(() -> decoder.accept(input));

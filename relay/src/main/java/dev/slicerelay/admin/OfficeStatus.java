@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param exceptionListId changes whenever the office reports its parked, held and retained rows
  * @param error why the office could not apply its last delivery, or empty
  * @param pauseReason why {@code pause} or {@code max_removal_percent} has stopped its deliveries, or empty
+ * @param version the release that last connected, or null if unknown
  */
 public record OfficeStatus(
         String office,
@@ -41,7 +42,9 @@ public record OfficeStatus(
         long repairedRowCount,
         String error,
         String pauseReason,
-        List<Warning> warnings) {
+        List<Warning> warnings,
+        @Nullable String version,
+        @Nullable String platform) {
     /** An office that moves to another relay closes one session before it opens the next. This bounds the gap. */
     static final long HANDOVER_TIMEOUT_MILLIS = 3_000;
 
@@ -94,7 +97,9 @@ public record OfficeStatus(
                 report.repairedRowCount(),
                 report.error(),
                 row.hasToken() ? pause.describePause() : "",
-                NodeWarnings.listWarnings(row));
+                NodeWarnings.listWarnings(row),
+                report.version(),
+                report.platform());
     }
 
     public long countExceptions() {
@@ -132,7 +137,9 @@ public record OfficeStatus(
                 pauseReason,
                 warnings.stream()
                         .map(warning -> new Warning(warning.kind(), replacement))
-                        .toList());
+                        .toList(),
+                version,
+                platform);
     }
 
     private static State classifyOffice(

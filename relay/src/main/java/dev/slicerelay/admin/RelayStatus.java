@@ -1,10 +1,13 @@
 package dev.slicerelay.admin;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One relay as operators see it.
  *
  * @param detail why the relay is not ready, or empty
  * @param lagMillis the age of the oldest horizon that the relay has not applied
+ * @param version its release, or null for 0.3.0 and earlier
  */
 public record RelayStatus(
         String address,
@@ -16,7 +19,9 @@ public record RelayStatus(
         long rowCount,
         long memoryBytes,
         long changesPerSecond,
-        long deliveredRowsPerSecond) {
+        long deliveredRowsPerSecond,
+        @Nullable String version,
+        @Nullable String platform) {
     /** {@code DOWN} is a relay that was killed, is paused or cannot reach the source. */
     public enum State {
         READY,
@@ -36,7 +41,9 @@ public record RelayStatus(
                 rowCount,
                 memoryBytes,
                 changesPerSecond,
-                deliveredRowsPerSecond);
+                deliveredRowsPerSecond,
+                version,
+                platform);
     }
 
     static RelayStatus of(PublishedState.RelayRow row, long officeCount) {
@@ -53,7 +60,9 @@ public record RelayStatus(
                     state.rowCount(),
                     0,
                     0,
-                    0);
+                    0,
+                    report.version(),
+                    report.platform());
         }
         return new RelayStatus(
                 row.address(),
@@ -65,6 +74,8 @@ public record RelayStatus(
                 state.rowCount(),
                 state.memoryBytes(),
                 report.changesPerSecond(),
-                report.deliveredRowsPerSecond());
+                report.deliveredRowsPerSecond(),
+                report.version(),
+                report.platform());
     }
 }

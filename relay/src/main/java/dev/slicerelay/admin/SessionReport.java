@@ -2,6 +2,8 @@ package dev.slicerelay.admin;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
@@ -9,6 +11,8 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a relay publishes about one office. The components are those of {@link SessionStatus} and its report.
@@ -18,7 +22,8 @@ import java.util.Objects;
  * @param silenceMillis 0 while heartbeats arrive normally, so that the report of an idle office is constant
  * @param listedCount the length of the last exception list that the relay stored; negative if there is none or it is outdated
  * @param listId identifies that list
- * @param protocolVersion 0 for any version before 4
+ * @param protocolVersion 0 for an office that is too old to be served
+ * @param version the office's release, or null if the office or the relay is too old to report it
  */
 record SessionReport(
         SessionStatus.Phase phase,
@@ -37,8 +42,15 @@ record SessionReport(
         long expectedRowCount,
         long repairedRowCount,
         String error,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings,
+
+        @JsonSerialize(contentConverter = StoredWarning.Writer.class)
+        @JsonDeserialize(contentConverter = StoredWarning.Reader.class)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Warning> warnings,
+
         int protocolVersion,
+        @Nullable String version,
+        @Nullable String platform,
         ProcessHistory processes) {
     static final SessionReport NONE = new SessionReport(
             SessionStatus.Phase.CONNECTING,
@@ -59,6 +71,8 @@ record SessionReport(
             "",
             List.of(),
             Message.VERSION,
+            null,
+            null,
             ProcessHistory.NONE);
 
     private static final long MIN_SILENCE_MILLIS = 5_000;
@@ -70,6 +84,7 @@ record SessionReport(
 
     private static final int MAX_TEXT_LENGTH = 2_000;
     private static final int MAX_WARNING_COUNT = 20;
+    private static final Pattern NAME_PATTERN = Pattern.compile("[\\w.+/-]{1,64}");
 
     SessionReport {
         // The reports in a migrated source schema of version 3 lack it.
@@ -99,8 +114,17 @@ record SessionReport(
                         .limit(MAX_WARNING_COUNT)
                         .map(warning -> new Warning(warning.kind(), truncateText(warning.text())))
                         .toList(),
-                status.phase() == SessionStatus.Phase.NEEDS_UPGRADE ? 0 : Message.VERSION,
+                status.phase() == SessionStatus.Phase.NEEDS_UPGRADE
+                        ? 0
+                        : status.peer().protocolVersion(),
+                normalizeName(status.peer().release()),
+                normalizeName(status.peer().platform()),
                 processes);
+    }
+
+    /** An office chooses {@code name} freely. */
+    private static @Nullable String normalizeName(String name) {
+        return NAME_PATTERN.matcher(name).matches() ? name : null;
     }
 
     private static String truncateText(String text) {
@@ -138,6 +162,8 @@ record SessionReport(
                 error,
                 warnings,
                 protocolVersion,
+                version,
+                platform,
                 processes);
     }
 
@@ -153,7 +179,8 @@ record SessionReport(
                 false,
                 status.report().error(),
                 warnings);
-        return new SessionStatus(status.officeId(), status.processId(), status.phase(), report, current, 0, 0, 0, 0, 0);
+        return new SessionStatus(
+                status.officeId(), status.processId(), status.peer(), status.phase(), report, current, 0, 0, 0, 0, 0);
     }
 
     /** Returns the newest position that describes the office's rows. */

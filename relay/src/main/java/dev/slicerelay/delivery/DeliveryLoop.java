@@ -140,6 +140,7 @@ final class DeliveryLoop {
         return new SessionStatus(
                 office.getOfficeId(),
                 office.hello().processId(),
+                office.hello().peer(),
                 machine.getPhase(),
                 report,
                 isCurrent ? cursor : Position.NONE,

@@ -386,6 +386,16 @@ final class Session implements Link.Listener {
             return serving.loop().getStatus(report, silenceMillis);
         }
         return new SessionStatus(
-                hello.officeId(), hello.processId(), admissionPhase, report, Position.NONE, 0, silenceMillis, 0, 0, 0);
+                hello.officeId(),
+                hello.processId(),
+                hello.peer(),
+                admissionPhase,
+                report,
+                Position.NONE,
+                0,
+                silenceMillis,
+                0,
+                0,
+                0);
     }
 }

@@ -2,6 +2,7 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.Peer;
 
 /**
  * What a relay knows about one office.
@@ -17,6 +18,7 @@ import dev.slicerelay.protocol.OfficeReport;
 public record SessionStatus(
         String officeId,
         long processId,
+        Peer peer,
         Phase phase,
         OfficeReport report,
         Position current,

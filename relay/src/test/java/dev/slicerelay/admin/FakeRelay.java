@@ -7,6 +7,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.TableIds;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.Peer;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.security.SecurityStore;
@@ -45,8 +46,8 @@ public final class FakeRelay implements RelayOperations {
     }
 
     public void setSession(OfficeReport report) {
-        sessions =
-                List.of(new SessionStatus("1", 1, SessionStatus.Phase.LIVE, report, report.position(), 0, 0, 0, 0, 0));
+        sessions = List.of(new SessionStatus(
+                "1", 1, Peer.LOCAL, SessionStatus.Phase.LIVE, report, report.position(), 0, 0, 0, 0, 0));
     }
 
     public void removeSession() {

@@ -3,7 +3,6 @@ package dev.slicerelay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.Launcher;
@@ -19,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +56,7 @@ class UpgradeTest {
     void keepsRowsExceptionsLocalValuesTokensAndTheUnreadJournal(
             String commit, String refusedIds, @TempDir Path directory) throws IOException {
         Path current = Launcher.fromSystemProperty().script();
-        Path script = Files.createSymbolicLink(directory.resolve("slicerelay"), buildRelease(commit));
+        Path script = Files.createSymbolicLink(directory.resolve("slicerelay"), Releases.buildRelease(commit));
         Database source = PostgresServer.getShared().createDatabase();
         source.execute(SCHEMA);
         try (LocalCluster cluster =
@@ -99,7 +97,7 @@ class UpgradeTest {
 
     @Test
     void dryRunListsRowsLostByDumpOfFirstRelease(@TempDir Path directory) throws IOException {
-        Launcher release = new Launcher(buildRelease("0a2237c"));
+        Launcher release = new Launcher(Releases.buildRelease("0a2237c"));
         OwnedSource owned = OwnedSource.create(PostgresServer.getShared());
         Database source = owned.getOwnerAccess();
         Path rulesFile = Files.writeString(directory.resolve("rules.yaml"), OwnedSource.RULES);
@@ -198,28 +196,5 @@ class UpgradeTest {
 
     private static long countBytes(List<TcpProxy> proxies) {
         return proxies.stream().mapToLong(TcpProxy::getDownstreamByteCount).sum();
-    }
-
-    /** Returns the release's launcher, or skips the test if the checkout lacks its history. */
-    private static synchronized Path buildRelease(String commit) throws IOException {
-        CommandResult checkout =
-                CommandResult.run(List.of("sh", "-c", "git cat-file -e $0 && git rev-parse --show-toplevel", commit));
-        Assumptions.assumeTrue(checkout.exitStatus() == 0, "git cannot read commit " + commit);
-        Path root = Path.of(checkout.stdout().strip());
-        Path release = root.resolve("target").resolve("release-" + commit);
-        Path launcher = release.resolve("bin").resolve("slicerelay");
-        if (Files.notExists(launcher)) {
-            Files.createDirectories(release);
-            CommandResult.run(List.of(
-                            "sh",
-                            "-c",
-                            "git -C \"$0\" archive \"$1\" | tar -x -C \"$2\"",
-                            root.toString(),
-                            commit,
-                            release.toString()))
-                    .requireSuccess();
-        }
-        new Launcher(launcher).runCommand(List.of("--version")).requireSuccess();
-        return launcher;
     }
 }

@@ -55,7 +55,7 @@ public final class AllowedWarnings {
     }
 
     /** A line without a timestamp, as in a stack trace, has the time of the previous warning. */
-    List<String> findUnexpectedWarnings(NodeProcess node) {
+    public List<String> findUnexpectedWarnings(NodeProcess node) {
         List<String> unexpected = new ArrayList<>();
         Instant time = Instant.MIN;
         for (String line : node.readWarnings()) {

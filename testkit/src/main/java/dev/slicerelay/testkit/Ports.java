@@ -49,7 +49,7 @@ public final class Ports {
         }
     }
 
-    static void releasePort(int port) {
+    public static void releasePort(int port) {
         DatagramSocket reservation = RESERVATIONS.remove(port);
         if (reservation != null) {
             reservation.close();
