@@ -5,7 +5,6 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.closure.RelaySize;
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.model.Warning;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Planner;
 import dev.slicerelay.rules.RulesFile;
@@ -89,8 +88,11 @@ final class PlanCommand extends SourceCommand {
         }
         if (!plan.blobColumns().isEmpty()) {
             text.append('\n')
-                    .append(Formats.escapeControls(
-                            Warning.forNumericBlobs(plan.blobColumns()).text()))
+                    .append(
+                            Formats.escapeControls(
+                                    "These columns hold values that no SQLite number keeps exactly: "
+                                            + String.join(", ", plan.blobColumns())
+                                            + ". SQLite offices round them, and add a column _slicerelay_digits_NAME with the exact text."))
                     .append('\n');
         }
         for (RulesPlan.OfficePlan office : plan.offices()) {

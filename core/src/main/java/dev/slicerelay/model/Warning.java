@@ -48,8 +48,8 @@ public record Warning(Kind kind, String text) {
         return new Warning(
                 Kind.NUMERIC_BLOB,
                 "These columns hold values that no SQLite number keeps exactly: " + String.join(", ", columns)
-                        + ". SQLite offices store them as BLOBs, which sort after all numbers. Compare CAST(column AS NUMERIC),"
-                        + " or round the values to 15 significant digits at the source.");
+                        + ". A local unique index or foreign key compares them, so they are stored as BLOBs, which sort after all"
+                        + " numbers. Drop that constraint, or compare CAST(column AS NUMERIC).");
     }
 
     /** Returns this warning as reported by {@code node}, such as "Office 7". */

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Finds the source columns with a value that SQLite offices store as a BLOB. It reads each table with an amount column once. */
+/** Finds the source columns with a value that SQLite offices store rounded, with its digits in another column. It reads each table with an amount column once. */
 final class LongAmounts {
     private static final String AGGREGATE = Sql.getResource(LongAmounts.class, "has-long-amount.sql");
 

@@ -7,7 +7,6 @@ import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import java.util.List;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +42,8 @@ class ExtremeValuesTest {
         for (Database office : offices) {
             assertThat(
                             office.queryRows(
-                                    "SELECT id, wide, narrow, ratio, day, moment, length(data), items, length(body) FROM sample WHERE id > 0"))
+                                    "SELECT id, " + (office.isSqlite() ? "_slicerelay_digits_wide" : "wide")
+                                            + ", narrow, ratio, day, moment, length(data), items, length(body) FROM sample WHERE id > 0"))
                     .containsExactly(
                             "9223372036854775807|123456789012345678.901|NaN|NaN|12000-01-01|infinity|0|{1,NULL}|10485760");
             assertThat(office.queryRows("SELECT wide FROM sample WHERE id = 0"))
@@ -80,7 +80,7 @@ class ExtremeValuesTest {
     }
 
     @Test
-    void planAndStatusNameTheColumnsThatHoldABlob() {
+    void planNamesTheColumnsThatNeedADigitsColumn() {
         fixture.commitSql("""
         CREATE TABLE branch (id integer PRIMARY KEY, exact numeric, third numeric, huge numeric, cash money, code numeric UNIQUE, next numeric REFERENCES branch (code));
         INSERT INTO branch VALUES (1, 9223372036854775807.00, 1 / 3.0, 1e308, 12345678901234567.89, 1 / 3.0, 1 / 3.0);
@@ -97,10 +97,12 @@ class ExtremeValuesTest {
         cluster.startRelay();
         cluster.startOffice("1", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
-        Awaitility.await()
-                .atMost(ClusterFixture.TIMEOUT)
-                .untilAsserted(
-                        () -> assertThat(fixture.readJson("status").toString()).contains(expected));
+        assertThat(cluster.getOffices()
+                        .getFirst()
+                        .getDatabase()
+                        .queryRows("SELECT id FROM branch WHERE third < 1 AND cash < 1e17"))
+                .containsExactly("1");
+        cluster.runCommand("verify").requireSuccess();
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.slicerelay.testkit.oracle;
 
 import dev.slicerelay.testkit.Queries;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -33,6 +32,9 @@ public final class CanonicalRowFormatter {
     /** The column that offices add to a table without a key. */
     private static final String ADDED_KEY_COLUMN = "_slicerelay_key";
 
+    /** Starts the name of the column in which a SQLite office stores the exact digits of a rounded number. */
+    static final String DIGITS_PREFIX = "_slicerelay_digits_";
+
     private static final int MAX_DOUBLE_PRECISION = 15;
     private static final Pattern PADDED_DECIMAL = Pattern.compile("-?\\d+\\.\\d*0");
     private static final Pattern ISO_TIMESTAMP = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) ([\\d:]+)\\.?(\\d*)(\\+00)?");
@@ -44,6 +46,7 @@ public final class CanonicalRowFormatter {
     private final int firstColumnIndex;
     private final Map<Integer, Boolean> ignoresPaddingByColumn = new HashMap<>();
     private final SortedMap<String, Integer> columnIndexes = new TreeMap<>();
+    private final Map<String, Integer> digitsIndexes = new HashMap<>();
     private @Nullable Set<String> keyColumns;
 
     /** Creates a formatter of the result columns from {@code firstColumnIndex} (1-based) on. */
@@ -82,6 +85,11 @@ public final class CanonicalRowFormatter {
                 columnIndexes.put(metadata.getColumnLabel(index), index);
             }
             columnIndexes.remove(ADDED_KEY_COLUMN);
+            for (String name : List.copyOf(columnIndexes.keySet())) {
+                if (name.startsWith(DIGITS_PREFIX)) {
+                    digitsIndexes.put(name.substring(DIGITS_PREFIX.length()), columnIndexes.remove(name));
+                }
+            }
         }
         StringBuilder row = new StringBuilder(tableName);
         for (Map.Entry<String, Integer> column : columnIndexes.entrySet()) {
@@ -95,6 +103,14 @@ public final class CanonicalRowFormatter {
 
     private @Nullable Object readSqliteValue(ResultSet result, int index, String columnName) throws SQLException {
         Object value = result.getObject(index);
+        Integer digitsIndex = digitsIndexes.get(columnName);
+        String digits = digitsIndex == null ? null : result.getString(digitsIndex);
+        if (digits != null) {
+            double nearest = Math.clamp(Double.parseDouble(digits), -Double.MAX_VALUE, Double.MAX_VALUE);
+            boolean isRounded =
+                    value instanceof Number number && Math.abs(number.doubleValue() - nearest) <= Math.ulp(nearest);
+            return isRounded ? new BigDecimal(digits) : value + " with the digits " + digits;
+        }
         if (!(value instanceof String text) || !text.endsWith(" ")) {
             return value;
         }
@@ -155,11 +171,7 @@ public final class CanonicalRowFormatter {
         if (text.endsWith("Infinity")) {
             return Double.valueOf(text);
         }
-        BigDecimal amount = new BigDecimal(text.replaceAll("[$,]", "")).stripTrailingZeros();
-        boolean isLong = amount.scale() <= 0 && amount.toBigInteger().bitLength() < Long.SIZE;
-        double magnitude = amount.abs().doubleValue();
-        boolean isDouble = amount.precision() <= MAX_DOUBLE_PRECISION && magnitude >= 1e-307 && magnitude < 1e308;
-        return isLong || isDouble ? amount : amount.toPlainString().getBytes(StandardCharsets.US_ASCII);
+        return new BigDecimal(text.replaceAll("[$,]", ""));
     }
 
     private static String formatValue(@Nullable Object value) {

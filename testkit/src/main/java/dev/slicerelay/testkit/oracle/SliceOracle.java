@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -64,13 +65,25 @@ public final class SliceOracle {
                         new RowScan(
                                 new SnapshotReader(office, officeConnection),
                                 relation.name(),
-                                List.of(select + officeTable + " t"))));
+                                List.of("SELECT " + rules.formatSelectList(relation)
+                                        + (office.isSqlite() ? formatDigitsColumns(officeConnection, relation) : "")
+                                        + " FROM " + officeTable + " t"))));
             }
             return new SliceComparison(
                     slice.values().stream().mapToLong(Set::size).sum(), differences);
         } catch (SQLException e) {
             throw new IllegalStateException("Cannot compare office " + officeId + ": " + e.getMessage(), e);
         }
+    }
+
+    private static String formatDigitsColumns(Connection sqliteOffice, Relation relation) throws SQLException {
+        return Queries.queryStrings(
+                        sqliteOffice,
+                        "SELECT name FROM pragma_table_info(" + Queries.quoteLiteral(relation.name()) + ")")
+                .stream()
+                .filter(name -> name.startsWith(CanonicalRowFormatter.DIGITS_PREFIX))
+                .map(name -> ", t." + Queries.quoteIdentifier(name))
+                .collect(Collectors.joining());
     }
 
     /** Returns, for each replicated table, the sum of the integer SQL {@code expression} over the slice's rows. */

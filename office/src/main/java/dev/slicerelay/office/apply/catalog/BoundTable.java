@@ -138,7 +138,10 @@ public final class BoundTable {
         }
         rowLookup = new Lookup(
                 SqlText.joinEach(
-                        columnMatches, ", ", match -> codec.formatOutput(match.valueColumn(), match.expression())),
+                        columnMatches,
+                        ", ",
+                        match -> codec.formatOutput(
+                                match.valueColumn(), codec.formatStoredValue(local, match.valueColumn()))),
                 local.formatRowSource(),
                 keyMatches,
                 true);

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.catalog;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -30,6 +31,9 @@ public record LocalTable(
         List<LocalColumn> columns,
         List<LocalIndex> indexes,
         Comparator<String> nameOrder) {
+
+    /** The start of the name of a digits column, which continues with the name of its amount column. */
+    public static final String DIGITS_PREFIX = SqlText.OWN_PREFIX + "digits_";
 
     /**
      * A column as the office database defines it.
@@ -93,11 +97,23 @@ public record LocalTable(
                         "table " + name + " in the office database has no column " + columnName + "; add that column"));
     }
 
-    /** Returns the stored columns that {@code replicated} does not have. */
+    /** Returns the column that has the exact text of each value that {@code column} stores rounded. */
+    public Optional<LocalColumn> findDigitsColumn(Column column) {
+        return column.kind() == ValueKind.AMOUNT ? findColumn(DIGITS_PREFIX + column.name()) : Optional.empty();
+    }
+
+    /** Returns the columns without the digits columns. */
+    public List<LocalColumn> listOrdinaryColumns() {
+        return columns.stream()
+                .filter(column -> !column.name().startsWith(DIGITS_PREFIX))
+                .toList();
+    }
+
+    /** Returns the stored ordinary columns that {@code replicated} does not have. */
     public List<String> listLocalColumns(Table replicated) {
         List<String> replicatedNames =
                 replicated.columns().stream().map(Column::name).toList();
-        return columns.stream()
+        return listOrdinaryColumns().stream()
                 .filter(column -> !column.generated() && findIndex(replicatedNames, column.name()) < 0)
                 .map(LocalColumn::name)
                 .toList();

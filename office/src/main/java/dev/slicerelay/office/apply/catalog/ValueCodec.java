@@ -7,6 +7,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.sql.SqlText;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -36,6 +37,11 @@ public abstract class ValueCodec {
 
     /** Returns whether a local column of {@code localType} is known to return every value of {@code column} intact. */
     public abstract boolean isExactType(Column column, String localType);
+
+    /** Returns the expression of the whole value that {@code table} stores for {@code column}. */
+    public String formatStoredValue(LocalTable table, Column column) {
+        return SqlText.quoteName(column.name());
+    }
 
     /** Returns the output expression of a query that reads {@code expression} as a value of {@code column}. */
     public String formatOutput(Column column, String expression) {

@@ -37,6 +37,10 @@ public interface Dialect extends AutoCloseable {
         return UserTypes.NONE;
     }
 
+    default AmountStorage getAmountStorage() {
+        return AmountStorage.NONE;
+    }
+
     LocalValueSyntax getLocalValueSyntax();
 
     Transactions getTransactions();

@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -41,14 +40,6 @@ public interface RowStatements {
     }
 
     ValueCodec getCodec();
-
-    /** Lets {@link #listValueWarnings} cover {@code rows}, which are written without a statement. */
-    default void inspectMergedRows(Table table, RowBatch rows) {}
-
-    /** Returns warnings about the stored values of {@code schema}. No transaction may be open. */
-    default List<Warning> listValueWarnings(Schema schema) throws SQLException {
-        return List.of();
-    }
 
     /**
      * Keeps the statements of local triggers from changing the replicated rows and columns of {@code tables} in this

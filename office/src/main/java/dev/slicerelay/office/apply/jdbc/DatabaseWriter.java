@@ -8,6 +8,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.RemovalRefusedException;
+import dev.slicerelay.office.apply.dialect.AmountStorage.MissingDigitsColumnException;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
@@ -126,7 +127,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     List<Warning> listWarnings() throws SQLException {
         List<Warning> warnings = new ArrayList<>(local.listWarnings());
-        warnings.addAll(dialect.getRowStatements().listValueWarnings(local.schema()));
+        warnings.addAll(dialect.getAmountStorage().listWarnings(local.schema()));
         warnings.addAll(dialect.pollStorageWarnings());
         warnings.addAll(orphanedTables.pollWarnings(local.schema()));
         warnings.addAll(dialect.getUserTypes().listWarnings());
@@ -248,7 +249,7 @@ final class DatabaseWriter implements AutoCloseable {
             switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
                 case ApplyStrategy.Sql strategy -> runWork(work, strategy);
                 case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
-                    if (!tryMerge(work, chunks, expectedRowCount)) {
+                    if (!tryMergeWithDigitsColumns(work, expectedRowCount)) {
                         runWork(work, fallback);
                     }
                 }
@@ -270,6 +271,28 @@ final class DatabaseWriter implements AutoCloseable {
         if (mayBeDamaged) {
             dialect.checkWritableStorage();
             mayBeDamaged = false;
+        }
+    }
+
+    private boolean tryMergeWithDigitsColumns(TransactionWork work, long rowCount) throws SQLException {
+        try {
+            return tryMerge(work, work.chunks(), rowCount);
+        } catch (MissingDigitsColumnException _) {
+            dialect.getAmountStorage().requestColumns(work.schema(), work.chunks());
+            executor.invalidateBinding();
+            // A merge cannot share a transaction with SQL. That of a first load creates the columns with the tables.
+            if (storedSchema != null) {
+                runOrInvalidate(() -> {
+                    dialect.getTransactions().beginTransaction();
+                    pollExternalWrites();
+                    boolean hasWritten = dialect.getAmountStorage().completeMigration(local.schema());
+                    dialect.getTransactions().commitTransaction();
+                    if (hasWritten) {
+                        dialect.getWriteMonitor().recordCommit();
+                    }
+                });
+            }
+            return tryMergeWithDigitsColumns(work, rowCount);
         }
     }
 
@@ -373,6 +396,10 @@ final class DatabaseWriter implements AutoCloseable {
         checkStorage();
         try {
             runAttempts(work, firstStrategy, List.of());
+        } catch (MissingDigitsColumnException _) {
+            dialect.getAmountStorage().requestColumns(work.schema(), work.chunks());
+            executor.invalidateBinding();
+            runWork(work, firstStrategy);
         } catch (SQLException e) {
             if (!usable || !DEADLOCK_DETECTED.equals(e.getSQLState())) {
                 throw e;

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.merge;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.ChunkBuffers;
@@ -79,7 +80,11 @@ final class ChunkConverter {
                         "has column " + column.name() + " of type " + type + ", which may alter values");
             }
             if (index != rowidColumn) {
-                rowFields.add(new FieldEncoder(codec, column, index, field, type));
+                rowFields.add(new FieldEncoder(codec, column, index, field, layout.local()));
+            }
+            LocalColumn digits = layout.local().findDigitsColumn(column).orElse(null);
+            if (digits != null) {
+                rowFields.add(FieldEncoder.forDigits(codec, column, index, layout.findRecordField(digits.name())));
             }
         }
         arrivingRows = merge.getRows().hasHiddenRowid()
@@ -115,7 +120,7 @@ final class ChunkConverter {
                     table.columns().get(index),
                     isDelete ? table.keyColumns().indexOf(index) : index,
                     encoders.size(),
-                    merge.getLayout().fields().get(columnFields.get(index)).type()));
+                    merge.getLayout().local()));
         }
         return encoders;
     }

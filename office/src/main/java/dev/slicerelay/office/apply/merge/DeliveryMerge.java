@@ -68,7 +68,11 @@ final class DeliveryMerge {
                         getTableName(chunk.table()), "has a change that involves a parked, held or retained row");
             }
             if (chunk.operation() != Operation.DELETE) {
-                dialect.getRowStatements().inspectMergedRows(schema.getTable(chunk.table()), RowBatch.fromBlock(rows));
+                dialect.getAmountStorage()
+                        .inspectMergedRows(
+                                schema.getTable(chunk.table()),
+                                catalog.getLayout(getTableName(chunk.table())).local(),
+                                RowBatch.fromBlock(rows));
             }
             ChunkRun.ChunkSource source = chunks instanceof StoredChunks stored
                     ? target -> ChunkCodec.openChunk(schema, stored.readChunk(index), target)
@@ -108,6 +112,7 @@ final class DeliveryMerge {
         List<String> columns = new ArrayList<>();
         for (Column column : table.columns()) {
             columns.add(column.name());
+            layout.local().findDigitsColumn(column).ifPresent(digits -> columns.add(digits.name()));
         }
         List<String> keyColumns = new ArrayList<>();
         boolean hasFloatKey = false;

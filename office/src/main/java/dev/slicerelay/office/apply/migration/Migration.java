@@ -126,6 +126,7 @@ public final class Migration {
     /** {@code isScattered} is that of {@link SchemaStatements#createTable}. */
     public BoundSchema prepareTables(Predicate<Table> isScattered) throws SQLException {
         changedCatalog = SyntheticKeyColumns.addMissingColumns(dialect, removals.getCatalog(), stored, schema);
+        changedCatalog |= dialect.getAmountStorage().prepareMigration(removals.getCatalog(), stored, schema);
         LocalCatalog catalog = changedCatalog ? dialect.readCatalog() : removals.getCatalog();
         requireDistinctNames(catalog);
         if (stored != null && !stored.equals(schema)) {
@@ -152,6 +153,7 @@ public final class Migration {
         for (int table : createdTables.stream().toArray()) {
             statements.createTable(schema.getTable(table), isScattered.test(schema.getTable(table)));
         }
+        changedCatalog |= dialect.getAmountStorage().completeMigration(schema);
         unindexedTables.or(createdTables);
         currentCatalog = hasChangedCatalog() ? null : catalog;
         createIndexes(table -> !createdTables.get(table));

@@ -300,14 +300,19 @@ public final class SchemaMapping {
         boolean retyped = statements.needsRetype(previous, column)
                 && (local.managed()
                         || (codec.isExactType(previous, localType) && !codec.isExactType(column, localType)));
+        String storedValue = codec.formatStoredValue(local, previous);
         if (!retyped) {
-            return new ColumnMapping(column, previous, SqlText.quoteName(previous.name()), false);
+            return new ColumnMapping(column, previous, storedValue, false);
         }
         boolean convertible = statements.canConvert(local.name(), previous, column);
         return new ColumnMapping(
                 column,
                 previous,
-                convertible ? statements.formatConversion(previous.name(), column) : UNKNOWN_VALUE,
+                convertible
+                        ? statements
+                                .formatConversion(previous.name(), column)
+                                .replace(SqlText.quoteName(previous.name()), storedValue)
+                        : UNKNOWN_VALUE,
                 true);
     }
 

@@ -162,8 +162,13 @@ final class SchemaObjects {
         List<String> statements = new ArrayList<>();
         LocalTable planned = local.copyTable();
         for (Index index : indexesByTable.get(table)) {
-            boolean unique = index.kind() == IndexKind.UNIQUE;
-            boolean exists = switch (index.kind()) {
+            // Distinct amounts may be equal once they are rounded.
+            boolean isRounded = schema.getTable(table).columns().stream()
+                    .anyMatch(column -> index.columns().contains(column.name())
+                            && local.findDigitsColumn(column).isPresent());
+            IndexKind kind = isRounded ? IndexKind.PLAIN : index.kind();
+            boolean unique = kind == IndexKind.UNIQUE;
+            boolean exists = switch (kind) {
                 case UNIQUE -> planned.hasUniqueIndex(index.columns());
                 case PLAIN ->
                     planned.indexes().stream()

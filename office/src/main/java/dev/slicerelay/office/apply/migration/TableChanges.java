@@ -64,7 +64,9 @@ final class TableChanges {
                 columns,
                 ", ",
                 column -> codec.formatOutput(
-                        definitions.get(column), expressions.getOrDefault(column, table.getSqlColumn(column))));
+                        definitions.get(column),
+                        expressions.getOrDefault(
+                                column, codec.formatStoredValue(table.getLocal(), definitions.get(column)))));
         try (SpillBuffer storage = new SpillBuffer(Path.of(System.getProperty("java.io.tmpdir")), MAX_CHUNK_BYTES)) {
             TableChanges changes = new TableChanges(table, operation, storage);
             dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getRowSource(), result -> {

@@ -161,7 +161,8 @@ public final class TableRemovals {
         LocalTable local = getLocal(table);
         return local.managed()
                 && !blockableTables.get(table)
-                && local.columns().size() <= stored.getTable(table).columns().size()
+                && local.listOrdinaryColumns().size()
+                        <= stored.getTable(table).columns().size()
                 && local.listLocalColumns(stored.getTable(table)).isEmpty()
                 && (table < replicatedCount || !hasRows(table))
                 && !mayBlockDelete(table)

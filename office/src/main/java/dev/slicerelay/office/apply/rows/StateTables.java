@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** The office's own tables: its identity, position, schema and exceptions. The caller provides the transaction. */
 public final class StateTables {
     private static final Logger LOG = LoggerFactory.getLogger(StateTables.class);
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final String PUT_EXCEPTION = SqlText.loadResource("put-exception");
     private static final String SELECT_CHANGE =
             "SELECT id, table_index, row_key, %s, NULL, state, reason, blocker, definite, length(image) FROM _slicerelay_exception";
@@ -77,8 +77,8 @@ public final class StateTables {
                     "the database belongs to office " + owner + ", but the token is for office " + officeId
                             + "; use that office's own database, or an empty one");
         }
-        if (version == 1) {
-            upgradeFromVersion1();
+        if (version < FORMAT_VERSION) {
+            upgradeFormat(version);
         }
         String reset =
                 "UPDATE _slicerelay_state SET source_id = ?, epoch = 0, horizon = 0, created_micros = 0 WHERE source_id <> ?";
@@ -88,10 +88,13 @@ public final class StateTables {
         }
     }
 
-    private void upgradeFromVersion1() throws SQLException {
-        createLocalValueTable();
-        session.executeScript("migration-tables");
-        session.executeScript("freshness-table");
+    private void upgradeFormat(long version) throws SQLException {
+        if (version == 1) {
+            createLocalValueTable();
+            session.executeScript("migration-tables");
+            session.executeScript("freshness-table");
+        }
+        dialect.getAmountStorage().upgradeValues(readLocalSchema());
         session.executeUpdate("UPDATE _slicerelay_state SET format_version = ?", FORMAT_VERSION);
     }
 

@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.ValueKind;
@@ -27,6 +30,16 @@ final class ExactNumberFunction extends Function {
         return to.kind() == ValueKind.AMOUNT ? call : "CAST(" + call + " AS TEXT)";
     }
 
+    /** Returns the expression for the exact form of the amount whose text is {@code value}. */
+    static String formatAmount(String value) {
+        return formatCall(value, new Column(0, NAME, ValueKind.AMOUNT, 0, "numeric", false));
+    }
+
+    /** Returns the expression for the text of the amount {@code value}. */
+    static String formatText(String value) {
+        return formatCall(value, new Column(0, NAME, ValueKind.NUMERIC, 0, "numeric", false));
+    }
+
     @Override
     protected void xFunc() throws SQLException {
         if (value_type(0) == Codes.SQLITE_NULL) {
@@ -34,8 +47,12 @@ final class ExactNumberFunction extends Function {
             return;
         }
         Column column = new Column(0, NAME, ValueKind.valueOf(value_text(1)), value_int(2), value_text(3), false);
-        String stored =
-                SqliteAmounts.decodeAmount(value_type(0) == Codes.SQLITE_FLOAT ? value_double(0) : value_text(0));
+        String stored = switch (value_type(0)) {
+            case Codes.SQLITE_FLOAT -> SqliteAmounts.decodeAmount(value_double(0));
+            // SQLite would read the bytes in the file's encoding, which may be UTF-16.
+            case Codes.SQLITE_BLOB -> new String(requireNonNullElse(value_blob(0), new byte[0]), UTF_8);
+            default -> value_text(0);
+        };
         String amount = ValueCodec.trimFraction(MoneyText.formatNumeric(column, stored));
         if (column.kind() != ValueKind.AMOUNT) {
             result(MoneyText.isMoney(column) ? MoneyText.formatImage(column, amount) : amount);

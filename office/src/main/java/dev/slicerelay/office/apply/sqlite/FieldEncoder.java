@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.protocol.RowBlock;
@@ -26,11 +27,22 @@ public final class FieldEncoder {
     private final SqliteAffinity affinity;
     private final int index;
     private final int field;
+    private final AmountPart part;
     /** The exact divisor of a decimal column with NUMERIC affinity, or NaN. */
     private final double divisor;
 
-    /** Encodes the column at {@code index} of a chunk as {@code field}, whose type must be {@link ValueCodec#isExactType exact}. */
-    public FieldEncoder(ValueCodec codec, Column column, int index, int field, String localType) {
+    /** Encodes the column at {@code index} of a chunk as {@code field}. Its type in {@code table} must be {@link ValueCodec#isExactType exact}. */
+    public FieldEncoder(ValueCodec codec, Column column, int index, int field, LocalTable table) {
+        this(codec, column, index, field, table.getColumn(column.name()).type(), AmountPart.forColumn(table, column));
+    }
+
+    /** Returns an encoder of the digits column of {@code column}. */
+    public static FieldEncoder forDigits(ValueCodec codec, Column column, int index, int field) {
+        return new FieldEncoder(codec, column, index, field, "", AmountPart.DIGITS);
+    }
+
+    private FieldEncoder(ValueCodec codec, Column column, int index, int field, String localType, AmountPart part) {
+        this.part = part;
         this.codec = (SqliteValueCodec) codec;
         this.column = SqliteValueCodec.getBoundColumn(column, localType);
         this.index = index;
@@ -43,6 +55,10 @@ public final class FieldEncoder {
 
     /** Sets the field in each row of {@code batch}, which holds those of {@code rows} from {@code firstRow} on. */
     public void encodeValues(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
+        if (part == AmountPart.DIGITS) {
+            encodeDigits(rows, firstRow, batch);
+            return;
+        }
         long[] values = rows.getValues(index);
         boolean hasSkippedNumbers = false;
         // A long is a surrogate or a decimal NaN only if it is negative.
@@ -69,6 +85,19 @@ public final class FieldEncoder {
             correctRareValues(rows, firstRow, batch, hasSkippedNumbers);
         }
         setNulls(rows.getNullRows(index), firstRow, batch);
+    }
+
+    private void encodeDigits(RowBlock rows, int firstRow, RecordBatch batch) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            rows.moveTo(firstRow + row);
+            if (!rows.isNull(index)
+                    && rows.getLength(index) > SqliteAmounts.MAX_DOUBLE_DIGITS
+                    && part.extractValue(codec.encodeValue(column, rows, index)) instanceof String digits) {
+                batch.setText(row, field, digits.getBytes(UTF_8));
+            } else {
+                batch.setNull(row, field);
+            }
+        }
     }
 
     private void setNulls(int[] nullRows, int firstRow, RecordBatch batch) {
@@ -134,7 +163,9 @@ public final class FieldEncoder {
                 batch.setField(
                         row,
                         field,
-                        createRecord(Collections.singletonList(codec.encodeValue(column, rows, index)), affinity));
+                        createRecord(
+                                Collections.singletonList(part.extractValue(codec.encodeValue(column, rows, index))),
+                                affinity));
             }
         }
     }

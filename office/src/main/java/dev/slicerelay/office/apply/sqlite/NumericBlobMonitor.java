@@ -5,9 +5,9 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.model.Warning;
-import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.DigitsColumns.ColumnId;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 
@@ -33,30 +32,14 @@ final class NumericBlobMonitor {
     /** A schema none of whose columns has a BLOB, or null. */
     private @Nullable Schema blobFreeSchema;
 
-    /** Survives renames, which therefore cause no scan. */
-    private record ColumnId(long tableId, int columnId) {}
-
     NumericBlobMonitor(SqlSession session) {
         this.session = session;
     }
 
-    /** Must be called for each write of {@code columns}. */
-    void inspectWrites(Table table, List<Integer> columns, RowBatch rows) {
-        for (int index : columns) {
-            Column column = table.columns().get(index);
-            if (column.kind() == ValueKind.AMOUNT && hasBlob(rows, index)) {
-                blobKeys.remove(new ColumnId(table.id(), column.id()), List.of());
-                blobFreeSchema = null;
-            }
-        }
-    }
-
-    private static boolean hasBlob(RowBatch rows, int column) {
-        return IntStream.range(0, rows.size())
-                .mapToObj(rows::getRow)
-                .anyMatch(row -> !row.isNull(column)
-                        && row.getLength(column) > SqliteAmounts.MAX_DOUBLE_DIGITS
-                        && SqliteAmounts.encodeAmount(row.getString(column)) instanceof byte[]);
+    /** Must be called for each write of a BLOB. */
+    void recordBlob(ColumnId column) {
+        blobKeys.remove(column, List.of());
+        blobFreeSchema = null;
     }
 
     List<Warning> listWarnings(Schema schema) throws SQLException {

@@ -9,11 +9,15 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.regex.Pattern;
 
-/** The stored form of a {@link ValueKind#AMOUNT}: a number if that is exact, or else its digits as a BLOB, which no affinity rounds. */
+/**
+ * The exact form of a {@link ValueKind#AMOUNT}: a number if that is exact, or else its digits as a BLOB, which no affinity rounds.
+ * Such a BLOB is a <em>long amount</em>, which {@link DigitsColumns} splits into a number and a text.
+ */
 final class SqliteAmounts {
     /** A double keeps every decimal of this precision. Text of this length is never stored as a BLOB. */
     static final int MAX_DOUBLE_DIGITS = 15;
 
+    private static final MathContext SHORT_PRECISION = new MathContext(MAX_DOUBLE_DIGITS);
     private static final int MAX_LONG_DIGITS = 19;
     private static final int MAX_DOUBLE_EXPONENT = 307;
     private static final Pattern FINITE = Pattern.compile("-?\\d+(\\.\\d+)?");
@@ -31,10 +35,33 @@ final class SqliteAmounts {
             return amount.longValue();
         }
         if (Math.abs(exponent) <= MAX_DOUBLE_EXPONENT
-                && amount.round(new MathContext(MAX_DOUBLE_DIGITS)).compareTo(amount) == 0) {
+                && amount.round(SHORT_PRECISION).compareTo(amount) == 0) {
             return amount.doubleValue();
         }
         return ValueCodec.trimFraction(text).getBytes(US_ASCII);
+    }
+
+    /** Returns false for a BLOB that an application has written, unless it spells a number. */
+    static boolean isDecimal(byte[] digits) {
+        return FINITE.matcher(new String(digits, US_ASCII)).matches();
+    }
+
+    /**
+     * Returns the nearest double of a long amount, or its neighbour if that one also stands for a short amount. The result thus compares
+     * with every constant of up to {@link #MAX_DOUBLE_DIGITS} digits as the amount does, and rounding never reverses an order.
+     */
+    static double roundAmount(byte[] digits) {
+        BigDecimal amount = new BigDecimal(new String(digits, US_ASCII));
+        double nearest = amount.doubleValue();
+        if (nearest == 0 || Double.isInfinite(nearest)) {
+            return amount.signum() * (nearest == 0 ? Double.MIN_VALUE : Double.MAX_VALUE);
+        }
+        BigDecimal shortAmount = amount.round(SHORT_PRECISION);
+        int order = amount.compareTo(shortAmount);
+        if (order == 0 || shortAmount.doubleValue() != nearest) {
+            return nearest;
+        }
+        return order > 0 ? Math.nextUp(nearest) : Math.nextDown(nearest);
     }
 
     /** Returns the number that {@link #encodeAmount} returns for a finite amount with short ASCII text, or else NaN. */

@@ -5,6 +5,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Surrogates;
+import dev.slicerelay.office.apply.dialect.AmountStorage;
 import dev.slicerelay.office.apply.dialect.BulkMode;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
@@ -32,6 +33,7 @@ final class SqliteDialect implements Dialect {
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
     private final SqlSession session;
+    private final DigitsColumns digitsColumns;
     private final SqliteRowStatements rowStatements;
     private final SqliteWriteMonitor monitor;
     private final SqliteTransactions transactions;
@@ -39,9 +41,11 @@ final class SqliteDialect implements Dialect {
     SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable Path writtenFile) throws SQLException {
         this.session = session;
         ExactNumberFunction.registerFunction(session.getConnection());
+        DigitsFunctions.registerFunctions(session.getConnection());
+        digitsColumns = new DigitsColumns(this);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
-        rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding));
+        rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding), digitsColumns);
         monitor = new SqliteWriteMonitor(this);
         transactions = new SqliteTransactions(this, rowStatements, monitor, writtenFile);
     }
@@ -63,6 +67,11 @@ final class SqliteDialect implements Dialect {
     @Override
     public SchemaStatements getSchemaStatements() {
         return new SqliteSchemaStatements(this);
+    }
+
+    @Override
+    public AmountStorage getAmountStorage() {
+        return digitsColumns;
     }
 
     @Override

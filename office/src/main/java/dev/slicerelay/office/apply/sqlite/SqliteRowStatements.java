@@ -2,8 +2,6 @@ package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.Table;
-import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -45,7 +43,7 @@ final class SqliteRowStatements implements RowStatements {
     private final Dialect dialect;
     private final SqlSession session;
     private final SqliteValueCodec codec;
-    private final NumericBlobMonitor blobs;
+    private final DigitsColumns digitsColumns;
     private final SqliteTriggerGuard guard;
     private final SqliteActionGuard actionGuard;
     private final ForeignKeyActions localKeys;
@@ -59,11 +57,11 @@ final class SqliteRowStatements implements RowStatements {
     /** A multi-row statement. Only the last one is kept, since each takes about 100 KiB. */
     private record PreparedGroup(Template template, PreparedStatement statement) {}
 
-    SqliteRowStatements(Dialect dialect, SqliteValueCodec codec) {
+    SqliteRowStatements(Dialect dialect, SqliteValueCodec codec, DigitsColumns digitsColumns) {
         this.dialect = dialect;
         session = dialect.getSession();
         this.codec = codec;
-        blobs = new NumericBlobMonitor(session);
+        this.digitsColumns = digitsColumns;
         guard = new SqliteTriggerGuard(session);
         actionGuard = new SqliteActionGuard(session);
         localKeys = new ForeignKeyActions(session);
@@ -72,16 +70,6 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public ValueCodec getCodec() {
         return codec;
-    }
-
-    @Override
-    public void inspectMergedRows(Table table, RowBatch rows) {
-        blobs.inspectWrites(table, BoundTable.listIndexes(table.columns()), rows);
-    }
-
-    @Override
-    public List<Warning> listValueWarnings(Schema schema) throws SQLException {
-        return blobs.listWarnings(schema);
     }
 
     @Override
@@ -131,20 +119,20 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
-        blobs.inspectWrites(table.getTable(), table.getWritableColumns(), rows);
+        digitsColumns.inspectWrites(table.getTable(), table.getLocal(), table.getWritableColumns(), rows);
         return executeRows(table, getStatements(table).getInsert(false), rows, !table.hasSecondaryIndexes());
     }
 
     /** A multi-row statement journals each page that it changes, and a secondary index adds a page per row. */
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
-        blobs.inspectWrites(table.getTable(), table.getWritableColumns(), rows);
+        digitsColumns.inspectWrites(table.getTable(), table.getLocal(), table.getWritableColumns(), rows);
         return executeRows(table, getStatements(table).getInsert(true), rows, !hasSecondaryIndexes);
     }
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
-        blobs.inspectWrites(table.getTable(), columns, rows);
+        digitsColumns.inspectWrites(table.getTable(), table.getLocal(), columns, rows);
         return executeRows(table, getStatements(table).getUpdate(columns), rows, false);
     }
 
@@ -256,6 +244,7 @@ final class SqliteRowStatements implements RowStatements {
         if (operation != Operation.INSERT || table.getLocal().hasTriggers()) {
             return;
         }
+        digitsColumns.inspectWrites(table.getTable(), table.getLocal(), table.getWritableColumns(), rows);
         Template insert = getStatements(table).getInsert(false);
         dialect.getTransactions().runInSavepoint(() -> {
             long mark = dialect.getTransactions().markRowChanges();
@@ -281,11 +270,9 @@ final class SqliteRowStatements implements RowStatements {
             throws SQLException {
         List<Lookup.Match> columns =
                 table.matchColumns(BoundTable.listIndexes(table.getTable().columns()));
+        digitsColumns.inspectWrites(table.getTable(), table.getLocal(), table.getWritableColumns(), rows);
         return executeEach(
-                "INSERT" + getStatements(table).getConflictPolicy() + " INTO "
-                        + table.getSqlName()
-                        + RowStatements.formatInsertLists(table, "", expressionsByColumn)
-                        + formatInput(columns),
+                getStatements(table).formatInsertSelect(expressionsByColumn) + formatInput(columns),
                 table.getIndex(),
                 columns,
                 rows);
@@ -435,8 +422,8 @@ final class SqliteRowStatements implements RowStatements {
             for (int rowIndex = first; rowIndex < first + rowsPerStatement; rowIndex++) {
                 Row row = rows.getRow(rowIndex);
                 for (int position = 0; position < template.indexes.length; position++) {
-                    parameters[parameter++] =
-                            codec.encodeValue(template.columns[position], row, template.indexes[position]);
+                    parameters[parameter++] = template.parts[position].extractValue(
+                            codec.encodeValue(template.columns[position], row, template.indexes[position]));
                 }
             }
             count += statement.executeUpdate(parameters);

@@ -93,6 +93,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         new FullTextContent(dialect).interposeViews(table, from);
         new JoinAliases(dialect, table).interposeSubqueries(from);
         runRename(() -> super.renameColumn(table, from, to));
+        DigitsColumns.followRename(this, session, table, from, to);
     }
 
     /** Runs {@code rename}, and makes the views and triggers follow that this connection cannot resolve. */

@@ -6,6 +6,7 @@ import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
@@ -68,6 +69,13 @@ final class SqliteValueCodec extends ValueCodec {
                     case NUMERIC, TEXT, PADDED_TEXT -> affinity == SqliteAffinity.TEXT;
                     case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, BYTES -> true;
                 };
+    }
+
+    @Override
+    public String formatStoredValue(LocalTable table, Column column) {
+        return table.findDigitsColumn(column).isPresent()
+                ? DigitsFunctions.formatExactValue(column.name())
+                : super.formatStoredValue(table, column);
     }
 
     SqliteTemporalText getTemporalText() {

@@ -25,12 +25,16 @@ final class TableStatements {
     // No field references the BoundTable, which is the weak key of a cache of these instances.
     private final Table table;
     private final List<Column> boundColumns;
+    private final List<AmountPart> columnParts;
     private final String sqlName;
     private final List<Integer> writableColumns;
     private final String conflictPolicy;
     private final Map<String, Template> inserts = new HashMap<>();
     private final Map<List<Integer>, Template> updates = new HashMap<>();
     private @Nullable Template delete;
+
+    /** The part of the row's value at {@code index} that one parameter binds. */
+    private record Parameter(int index, AmountPart part) {}
 
     /** A statement for one row, and its form for {@link #groupRowCount} rows. */
     static final class Template {
@@ -42,20 +46,26 @@ final class TableStatements {
         /** For each parameter of a row, its column. */
         final Column[] columns;
 
+        /** For each parameter of a row, the part of the value that it binds. */
+        final AmountPart[] parts;
+
         final int groupRowCount;
         final Supplier<String> groupSql;
 
         private Template(
                 String sql,
                 List<Column> rowColumns,
-                List<Integer> indexes,
+                List<Parameter> parameters,
                 int groupRowCount,
                 Supplier<String> groupSql) {
             this.sql = sql;
-            this.indexes = indexes.stream().mapToInt(Integer::intValue).toArray();
+            indexes = parameters.stream().mapToInt(Parameter::index).toArray();
+            parts = parameters.stream().map(Parameter::part).toArray(AmountPart[]::new);
             this.groupRowCount = groupRowCount;
             this.groupSql = groupSql;
-            columns = indexes.stream().map(rowColumns::get).toArray(Column[]::new);
+            columns = parameters.stream()
+                    .map(parameter -> rowColumns.get(parameter.index))
+                    .toArray(Column[]::new);
         }
     }
 
@@ -68,6 +78,9 @@ final class TableStatements {
         boundColumns = table.columns().stream()
                 .map(column -> SqliteValueCodec.getBoundColumn(
                         column, bound.getLocal().getColumn(column.name()).type()))
+                .toList();
+        columnParts = table.columns().stream()
+                .map(column -> AmountPart.forColumn(bound.getLocal(), column))
                 .toList();
         this.sqlName = sqlName;
         writableColumns = bound.getWritableColumns();
@@ -108,7 +121,9 @@ final class TableStatements {
             delete = new Template(
                     prefix + formatKeyCondition(),
                     key,
-                    BoundTable.listIndexes(key),
+                    BoundTable.listIndexes(key).stream()
+                            .map(index -> new Parameter(index, AmountPart.WHOLE))
+                            .toList(),
                     key.size() == 1 ? PARAMETERS_PER_DELETE : 1,
                     () -> prefix + " WHERE " + quoteColumn(table.keyColumns().getFirst()) + " IN "
                             + formatTuple(PARAMETERS_PER_DELETE));
@@ -116,21 +131,55 @@ final class TableStatements {
         return delete;
     }
 
+    /** Returns an INSERT up to its FROM clause, which must supply the replicated columns. */
+    String formatInsertSelect(Map<String, String> expressionsByLocalColumn) {
+        List<Parameter> parameters = listParameters(writableColumns);
+        String values = SqlText.joinEach(parameters, ", ", parameter -> switch (parameter.part) {
+            case WHOLE -> quoteColumn(parameter.index);
+            case NUMBER -> DigitsFunctions.formatNumber(quoteColumn(parameter.index));
+            case DIGITS -> DigitsFunctions.formatDigits(quoteColumn(parameter.index));
+        });
+        return "INSERT" + conflictPolicy + " INTO " + sqlName + " ("
+                + SqlText.joinEach(parameters, ", ", this::quoteTarget) + ", "
+                + SqlText.quoteNames(List.copyOf(expressionsByLocalColumn.keySet())) + ") SELECT " + values + ", "
+                + String.join(", ", expressionsByLocalColumn.values());
+    }
+
     private Template createInsert(String policy) {
-        String tuple = formatTuple(writableColumns.size());
+        List<Parameter> parameters = listParameters(writableColumns);
+        String tuple = formatTuple(parameters.size());
         String sql = "INSERT" + policy + " INTO " + sqlName + " ("
-                + SqlText.joinEach(writableColumns, ", ", this::quoteColumn) + ") VALUES " + tuple;
-        int groupRowCount = Math.max(1, PARAMETERS_PER_INSERT / writableColumns.size());
+                + SqlText.joinEach(parameters, ", ", this::quoteTarget) + ") VALUES " + tuple;
+        int groupRowCount = Math.max(1, PARAMETERS_PER_INSERT / parameters.size());
         return new Template(
-                sql, boundColumns, writableColumns, groupRowCount, () -> sql + ("," + tuple).repeat(groupRowCount - 1));
+                sql, boundColumns, parameters, groupRowCount, () -> sql + ("," + tuple).repeat(groupRowCount - 1));
     }
 
     private Template createUpdate(List<Integer> columns) {
+        List<Parameter> parameters = listParameters(columns);
         String sql = "UPDATE" + conflictPolicy + " " + sqlName + " SET "
-                + SqlText.joinEach(columns, ", ", column -> quoteColumn(column) + " = ?") + formatKeyCondition();
-        List<Integer> indexes = new ArrayList<>(columns);
-        indexes.addAll(table.keyColumns());
-        return new Template(sql, boundColumns, indexes, 1, () -> sql);
+                + SqlText.joinEach(parameters, ", ", parameter -> quoteTarget(parameter) + " = ?")
+                + formatKeyCondition();
+        parameters.addAll(listParameters(table.keyColumns()));
+        return new Template(sql, boundColumns, parameters, 1, () -> sql);
+    }
+
+    private List<Parameter> listParameters(List<Integer> columns) {
+        List<Parameter> parameters = new ArrayList<>();
+        for (int column : columns) {
+            parameters.add(new Parameter(column, columnParts.get(column)));
+            if (columnParts.get(column) == AmountPart.NUMBER) {
+                parameters.add(new Parameter(column, AmountPart.DIGITS));
+            }
+        }
+        return parameters;
+    }
+
+    private String quoteTarget(Parameter parameter) {
+        return parameter.part == AmountPart.DIGITS
+                ? DigitsFunctions.quoteDigitsColumn(
+                        table.columns().get(parameter.index).name())
+                : quoteColumn(parameter.index);
     }
 
     /** IS also finds a hand-inserted row with NULL in its key. */

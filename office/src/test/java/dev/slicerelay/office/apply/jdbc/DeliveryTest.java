@@ -188,11 +188,11 @@ class DeliveryTest extends OfficeTestBase {
 
     @Test
     void refusesNewerFormat() throws SQLException {
-        office.executeSql("UPDATE _slicerelay_state SET format_version = 3");
+        office.executeSql("UPDATE _slicerelay_state SET format_version = 4");
 
         assertThatThrownBy(office::restartOffice)
                 .isInstanceOf(ConfigurationException.class)
-                .hasMessageContaining("format version 3");
+                .hasMessageContaining("format version 4");
     }
 
     @Test

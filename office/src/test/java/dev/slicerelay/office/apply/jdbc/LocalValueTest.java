@@ -183,7 +183,7 @@ class LocalValueTest extends OfficeTestBase {
         office.deliverChanges("-product|1");
 
         assertThat(office.queryRows("SELECT format_version, horizon FROM _slicerelay_state"))
-                .containsExactly("2|2");
+                .containsExactly("3|2");
         assertThat(office.listExceptions()).containsExactly("HELD price|1");
         assertThat(office.queryRows(SELECT_SAVED)).hasSize(1);
     }

@@ -128,10 +128,13 @@ class SqliteTypeTest {
         assertThat(office.listExceptions()).isEmpty();
         assertThat(office.queryRows("SELECT id FROM item WHERE amount < 10 ORDER BY amount"))
                 .containsExactly("3", "1");
+        assertThat(office.queryRows("SELECT id FROM item WHERE amount BETWEEN 1e9 AND 1e10"))
+                .containsExactly("5");
         assertThat(office.queryRows("SELECT max(amount) FROM item WHERE id < 4"))
                 .containsExactly("100");
-        assertThat(office.queryRows("SELECT typeof(amount), CAST(amount AS TEXT) FROM item WHERE id > 3"))
-                .containsExactly("text|NaN", "blob|1234567890.123456789", "integer|9007199254740993", "null|null");
+        assertThat(office.queryRows(
+                        "SELECT typeof(amount), coalesce(_slicerelay_digits_amount, amount) FROM item WHERE id > 3"))
+                .containsExactly("text|NaN", "real|1234567890.123456789", "integer|9007199254740993", "null|null");
     }
 
     @Test
@@ -171,7 +174,8 @@ class SqliteTypeTest {
     }
 
     @Test
-    void reportNamesAColumnWhileItHoldsABlob() {
+    void reportNamesALocallyUniqueColumnWhileItHoldsABlob() throws SQLException {
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY, amount NUMERIC UNIQUE)");
         office.deliverChanges("+" + ROWS[0], "+" + ROWS[5]);
         assertThat(office.getDatabase().getReport().warnings()).isEmpty();
         office.deliverChanges("~item|1|0.33333333333333333333", "+" + ROWS[4]);
