@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.StoreThreading;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
@@ -85,7 +87,11 @@ public final class SliceStore implements Slices, AutoCloseable {
 
     /** Replaces the store in {@code directory}, which must not be open, with an empty one that awaits its load. */
     public static SliceStore create(Path directory, Definition definition) {
-        StoreResources resources = new StoreResources(directory);
+        return create(directory, definition, StoreThreading.createSingleThreaded());
+    }
+
+    public static SliceStore create(Path directory, Definition definition, StoreThreading threading) {
+        StoreResources resources = new StoreResources(directory, threading);
         resources.initialize();
         SliceStore sliceStore =
                 new SliceStore(resources, definition, table -> TableGraph.createEmpty(table, resources));
@@ -101,7 +107,11 @@ public final class SliceStore implements Slices, AutoCloseable {
      * @throws ConfigurationException if the directory has a newer format version
      */
     public static Optional<SliceStore> open(Path directory, Definition definition) throws ConfigurationException {
-        StoreResources resources = new StoreResources(directory);
+        return open(directory, definition, StoreThreading.createSingleThreaded());
+    }
+
+    public static Optional<SliceStore> open(Path directory, Definition definition, StoreThreading threading) throws ConfigurationException {
+        StoreResources resources = new StoreResources(directory, threading);
         Optional<SliceStore> sliceStore = Optional.empty();
         try {
             sliceStore = resources
@@ -319,12 +329,13 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     private void finishLoad() {
+        ParallelTasks.runTasks(
+                getTables().size(), table -> getTables().get(table).rows.finishLoad());
+        resources.finishLoad();
         TableGraph officesTable = getTables().get(getDefinition().officesTable());
         for (int row = 0; row < officesTable.getRowLimit(); row++) {
             offices.toggleOffice(officesTable.readImage(row));
         }
-        ParallelTasks.runTasks(
-                getTables().size(), table -> getTables().get(table).rows.finishLoad());
         graph.publishActiveLayers();
         resources.getSets().reserveSpareMemory();
         offices.commitBatch();

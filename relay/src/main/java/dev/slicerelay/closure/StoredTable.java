@@ -62,7 +62,7 @@ final class StoredTable {
         this.resources = resources;
         PagedMemory memory = region.getMemory();
         index = resources.getRegions().getIndex(region);
-        index.setKeyExtractor(image -> RowWriter.extractKey(this.table, image));
+        index.bindTable(table);
         sliceSets = memory.createArray();
         layoutHistory = new LayoutHistory(memory);
         blockHorizons = memory.createArray();
@@ -86,9 +86,7 @@ final class StoredTable {
     /** Switches to {@code next}. If its layout differs, reads convert the images as {@link LayoutHistory} describes. */
     void bindTable(Table next) {
         layoutHistory.recordChange(table, next, resources.getPosition().horizon() + 1);
-        if (!TableDiff.between(table, next).keepsImages()) {
-            index.changeLayout(table, next);
-        }
+        index.bindTable(next);
 
         table = next;
     }

@@ -98,7 +98,7 @@ public final class RelayNode implements AutoCloseable {
         Replica replica = addResource(new Replica(
                 options.dataDirectory(),
                 hub,
-                LedgerOptions.createDefault(options.logRetention(), createExecutor("ledger", 2)),
+                LedgerOptions.createDefault(options.logRetention(), createExecutor("ledger", 3)),
                 Collections.min(List.of(
                         MAX_CHECKPOINT_INTERVAL, options.journalRetention().dividedBy(4)))));
         resources.add(replica::writeCheckpoint);

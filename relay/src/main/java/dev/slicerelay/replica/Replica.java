@@ -1,5 +1,7 @@
 package dev.slicerelay.replica;
 
+import dev.slicerelay.store.StoreThreading;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
@@ -56,6 +58,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private final DeliveryHub hub;
     private final LedgerOptions options;
     private final Duration checkpointInterval;
+private final StoreThreading threading;
     private final LongAdder changeCount = new LongAdder();
     private final LongAdder loadedRowCount = new LongAdder();
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
@@ -82,6 +85,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
         this.hub = hub;
         this.options = options;
         this.checkpointInterval = checkpointInterval;
+threading = new StoreThreading(options.fileExecutor(), lock.writeLock());
     }
 
     /** Sets the receiver of each position from which a restart can continue. It is called on the capture thread. */
@@ -107,7 +111,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE} if none can lead to {@code definition}. */
     public Position openCheckpoint(Definition definition) {
         close();
-        sliceStore = SliceStore.open(storeDirectory, definition).orElse(null);
+        sliceStore = SliceStore.open(storeDirectory, definition, threading).orElse(null);
         return sliceStore == null ? Position.NONE : publishStore().ledger().getHead();
     }
 
@@ -118,7 +122,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
         closeStore();
         loadedRowCount.reset();
         blockedReason = "";
-        sliceStore = SliceStore.create(storeDirectory, definition);
+        sliceStore = SliceStore.create(storeDirectory, definition, threading);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import java.util.Collections;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ByteReader;
@@ -92,6 +94,11 @@ public final class RegionDirectory {
         return indexes.get(regionId);
     }
 
+    /** Returns a view of the result of {@link #findIndex} for each region. */
+    Map<Integer, KeyIndex> getIndexes() {
+        return Collections.unmodifiableMap(indexes);
+    }
+
     /** Discards all other regions. They stay readable until the next {@link #runReleaseStep}. */
     public void retainRegions(Set<Region> usedRegions) {
         for (Region region : List.copyOf(regionsByName.values())) {
@@ -127,13 +134,8 @@ public final class RegionDirectory {
         int cost = index == null ? 1 : ELEMENTS_PER_ID;
         long start = region.releasedCount.get();
         long end = Math.min(limit, start + ELEMENTS_PER_STEP / cost);
-        for (long element = start; element < end; element++) {
-            if (index != null) {
-                index.discardRecord((int) element);
-            } else {
-                sets.releaseSet(elements.getInt(element));
-            }
-        }
+        if (index != null) { index.discardIds((int) start, (int) end); } else {
+for (long element = start; element < end; element++) { sets.releaseSet(elements.getInt(element)); } }
         region.releasedCount.set(end);
         if (end == limit) {
             indexes.remove(region.getId());

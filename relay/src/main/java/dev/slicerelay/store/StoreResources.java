@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import java.util.concurrent.locks.Lock;
+
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
@@ -38,6 +40,7 @@ public final class StoreResources implements AutoCloseable {
     private static final int MIN_RECLAIMED_IDS = 4096;
 
     private final Path directory;
+private final Lock writeLock;
 
     private final PagedMemory memory = new PagedMemory();
     private final SetStore sets = new SetStore(memory);
@@ -53,10 +56,11 @@ public final class StoreResources implements AutoCloseable {
     private long newlyRetiredIdCount;
 
     /** Creates an empty store without touching {@code directory}. {@link #initialize} or {@link #restore} follows. */
-    public StoreResources(Path directory) {
+    public StoreResources(Path directory, StoreThreading threading) {
+writeLock = threading.writeLock();
         this.directory = directory;
         log = new ImageLog(directory);
-        compactor = new LogCompactor(log, regions::findIndex);
+        compactor = new LogCompactor(log, regions.getIndexes(), threading.compactionExecutor());
         checkpointer = new Checkpointer(directory, log::recordDamage);
     }
 
@@ -123,13 +127,14 @@ public final class StoreResources implements AutoCloseable {
     /** Starts a checkpoint of the committed state. No batch and no other checkpoint may be in progress. */
     public CompletableFuture<Position> startCheckpoint(byte[] ownerState) {
         workers.flushAllocators();
+regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
         log.flushBuffer();
         ByteWriter state = new ByteWriter();
         state.writeBytes(ownerState);
         LongStream.of(position.epoch(), position.horizon(), position.createdMicros())
                 .forEach(state::writeFixedLong);
         regions.writeState(state);
-        Map<Path, Integer> logFiles = log.writeState(state);
+        Map<Path, Integer> logFiles = log.writeState(state, regions.getIndexes()::containsKey);
         return checkpointer.startCheckpoint(position, state.toByteArray(), listMemories(), logFiles);
     }
 
@@ -147,12 +152,17 @@ public final class StoreResources implements AutoCloseable {
         }
     }
 
+    /** Closes the files that the load wrote. */
+    public void finishLoad() {
+        log.closeIdleAppenders();
+    }
+
     public SpillArray createSpillArray() {
         return new SpillArray(directory);
     }
 
     /**
-     * Ends a batch. Readers of the indexes must be excluded, because it also frees ids and relocates images.
+     * Ends a batch. Readers of the indexes must be excluded, because it also frees ids.
      *
      * @param freesIds false while the use markers of some index are incomplete
      */
@@ -162,14 +172,14 @@ public final class StoreResources implements AutoCloseable {
         }
         newlyRetiredIdCount = 0;
 
-        compactor.runStep(newPosition.horizon());
+        
         log.flushBuffer();
-        log.closeLoadAppenders();
+        
         checkpointer.compactCopies();
         position = newPosition;
     }
 
-    /** Frees the replaced sets, and the ids and addresses that are needed only before the respective horizon. */
+    /** Frees the replaced sets, and the ids and addresses that are needed only before the respective horizon. It also advances compaction. */
     public void releaseHorizons(long newGraphHorizon, long imageHorizon) {
         log.requireUndamaged();
         graphHorizon = Math.min(newGraphHorizon, position.horizon());
@@ -179,7 +189,9 @@ public final class StoreResources implements AutoCloseable {
         }
         sets.reclaimSets();
 
-        compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
+        log.flushBuffer();
+compactor.runStep(position.horizon(), writeLock);
+compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
     }
 
     public Position getPosition() {
@@ -219,7 +231,8 @@ public final class StoreResources implements AutoCloseable {
 
     @Override
     public void close() {
-        checkpointer.close();
+        compactor.close();
+checkpointer.close();
         regions.listMemories().forEach(PagedMemory::close);
         try (memory) {
             log.close();

@@ -137,7 +137,7 @@ class SliceStoreDamageTest {
         try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
             RowKey key = database.copyRows().keySet().iterator().next();
             long address = sliceStore.getAddress(key.table(), sliceStore.findRow(key.table(), key.getKey()));
-            Path file = directory.resolve("images-1");
+            Path file = directory.resolve("images-" + (address >>> 32));
             Files.write(file, new byte[isTruncation ? 0 : (int) Files.size(file)]);
             assertThatThrownBy(() -> sliceStore.getImages().readImage(address))
                     .isInstanceOf(MalformedDataException.class);
@@ -173,7 +173,8 @@ class SliceStoreDamageTest {
     void failedImageWriteStopsTheWriterAndKeepsTheCheckpoint() throws IOException {
         Map<RowKey, byte[]> savedRows = database.copyRows();
         try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
-            Files.createDirectory(directory.resolve("images-3"));
+            long segmentCount = listFiles().stream().filter(file -> file.toString().contains("images-")).count();
+Files.createDirectory(directory.resolve("images-" + (segmentCount + 1)));
             assertThatThrownBy(() -> runTransaction(sliceStore)).isInstanceOf(UncheckedIOException.class);
             assertThatThrownBy(() -> sliceStore.getRowLimit(0)).isInstanceOf(IllegalStateException.class);
             assertThatThrownBy(() -> sliceStore.startCheckpoint().join()).isInstanceOf(IllegalStateException.class);

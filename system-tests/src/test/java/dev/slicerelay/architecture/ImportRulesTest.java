@@ -39,7 +39,7 @@ class ImportRulesTest {
 
     @Test
     void storeImportsPointOneWay() {
-        assertImportOrder("store.memory", "store.rows", "store.sets");
+        assertImportOrder("store.memory", "store.blocks", "store.rows", "store.sets");
     }
 
     @Test

@@ -142,6 +142,23 @@ public final class BlockHeap {
         array.setInt(2L * block + index, value);
     }
 
+    public long getLong(int block, int index) {
+        return array.getLong((long) block + index);
+    }
+
+    public void setLong(int block, int index, long value) {
+        array.setLong((long) block + index, value);
+    }
+
+    /** Copies {@code count} longs, also between overlapping ranges. */
+    public void copyLongs(int sourceBlock, int sourceIndex, int targetBlock, int targetIndex, int count) {
+        boolean isBackward = targetIndex > sourceIndex;
+        for (int step = 0; step < count; step++) {
+            int index = isBackward ? count - 1 - step : step;
+            setLong(targetBlock, targetIndex + index, getLong(sourceBlock, sourceIndex + index));
+        }
+    }
+
     /** Adds {@code delta} to an int of the block and returns the sum. */
     public int addInt(int block, int index, int delta) {
         int sum = getInt(block, index) + delta;

@@ -39,6 +39,14 @@ public final class Prefetcher {
         return this;
     }
 
+    /** Ends the chain at the record of {@code recordLength} ints that each {@code 1 << shift} consecutive ids share. */
+    public void loadRecords(PagedArray array, int shift, int recordLength) {
+        for (int index = 0; index < idCount; index++) {
+            ids[index] >>= shift;
+        }
+        followRecords(array, recordLength, 0, 0);
+    }
+
     /**
      * Ends the chain at {@code lineCount} cache lines of the {@link BlockHeap} block {@code id - firstId} of each id. The first
      * lines go first, so that as many address translations as possible overlap.

@@ -4,6 +4,7 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.store.blocks.PackedBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,47 +18,54 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.store.rows.LogAppender.Frame;
 
 /**
- * The append-only log of row images. An address is a segment number in the high half and an offset in the low half, and
- * is never reused. Reads are lock-free, appends and {@link #setLive} are thread-safe,
- * and the other methods belong to the writer thread.
+ * The append-only log of row versions. A segment holds either records, each of which is one version that a batch wrote, or {@link
+ * PackedBlock}s. Reads are lock-free, appends and the accounting of live bytes are thread-safe, and the other methods belong to the
+ * writer thread.
  */
 public final class ImageLog implements AutoCloseable {
     public static final String FILE_PREFIX = "images-";
 
     private static final int MIN_SEGMENT_BYTES = 64 << 10;
-    private static final int MAX_SEGMENT_BYTES = 64 << 20;
+    private static final int CACHE_BITS = 9;
+    private static final int FRAMES_PER_DISK_CHECK = 16;
+    private static final int PREFETCHED_BYTES = 2 << 10;
+
+    final BlockFormats formats = new BlockFormats();
 
     private final Path directory;
 
     /** The writer thread's appender. This object's monitor guards it, because a reader may flush it. */
-    private final LogAppender appender = new LogAppender(this::createSegment);
+    private final LogAppender appender = createAppender(false);
 
-    private final Deque<LogAppender> idleLoadAppenders = new ConcurrentLinkedDeque<>();
+    // The appenders of the load and of compaction.
+    private final Deque<LogAppender> idleRecordAppenders = new ConcurrentLinkedDeque<>();
+    private final Deque<LogAppender> idleBlockAppenders = new ConcurrentLinkedDeque<>();
+
+    /** Recently read blocks by the hash of their address. Threads may race, because an element has only final fields. */
+    private final @Nullable CachedBlock[] cache = new CachedBlock[1 << CACHE_BITS];
 
     /** Copied on write. */
     private volatile Int2ObjectOpenHashMap<LogSegment> segments = new Int2ObjectOpenHashMap<>();
 
-    /** No record that {@link #appender} buffers has a lower address. */
+    /** The address of the first record that {@link #appender} buffers. */
     private volatile long bufferedAddress = Long.MAX_VALUE;
 
     private volatile @Nullable MalformedDataException damage;
-
     private volatile ImageView view = new ImageView(this);
     private int lastNumber;
-
     private long discardedBytes;
+
+    private record CachedBlock(long address, PackedBlock block) {}
 
     public ImageLog(Path directory) {
         this.directory = directory;
-    }
-
-    static long toAddress(LogSegment segment, int offset) {
-        return ((long) segment.number << 32) | offset;
     }
 
     /** Returns the images in the current layouts. */
@@ -73,23 +81,42 @@ public final class ImageLog implements AutoCloseable {
         view = getView().changeLayout(owner, previous, next);
     }
 
-    int getStoredBytes(long address) {
+    /** Returns the size of the record or block at {@code address}. */
+    int getFrameBytes(long address) {
         try {
-            return getSegment(address).getFrameBytes((int) address);
+            return getSegment(address).getFrameBytes(Addresses.getFrameOffset(address));
         } catch (InternalError | MalformedDataException e) {
             throw recordDamage(new MalformedDataException(
                     "cannot read the length at image address 0x" + Long.toHexString(address), e));
         }
     }
 
+    /** Implements {@link RowImages#prefetchImages}. Once a load has waited for the disk, it requests the remaining frames together. */
     void prefetchImages(long[] addresses) {
         // The look-ups have a loop of their own, because their mispredicted branches would serialize the loads.
-        LogSegment[] owners = new LogSegment[addresses.length];
-        Arrays.setAll(owners, index -> segments.get((int) (addresses[index] >>> 32)));
+        @Nullable LogSegment[] owners = new LogSegment[addresses.length];
+        int[] offsets = new int[addresses.length];
+        int frameCount = 0;
+        for (long address : addresses) {
+            owners[frameCount] = segments.get(Addresses.getSegmentNumber(address));
+            offsets[frameCount] = Addresses.getFrameOffset(address);
+            if (owners[frameCount] != null && (frameCount == 0 || offsets[frameCount] != offsets[frameCount - 1])) {
+                frameCount++;
+            }
+        }
         try {
-            for (int index = 0; index < addresses.length; index++) {
-                if (owners[index] != null) {
-                    addresses[index] = owners[index].prefetchFrame((int) addresses[index]);
+            boolean hasStartedReads = false;
+            for (int start = 0; start < frameCount; start += FRAMES_PER_DISK_CHECK) {
+                int end = Math.min(frameCount, start + FRAMES_PER_DISK_CHECK);
+                long startNanos = System.nanoTime();
+                for (int frame = start; frame < end; frame++) {
+                    addresses[frame] = requireNonNull(owners[frame]).prefetchFrame(offsets[frame]);
+                }
+                if (!hasStartedReads && System.nanoTime() - startNanos > 4 * LogSegment.MIN_DISK_READ_NANOS) {
+                    hasStartedReads = true;
+                    for (int frame = end; frame < frameCount; frame++) {
+                        requireNonNull(owners[frame]).startRead(offsets[frame], PREFETCHED_BYTES);
+                    }
                 }
             }
         } catch (InternalError e) {
@@ -97,14 +124,46 @@ public final class ImageLog implements AutoCloseable {
         }
     }
 
+    /** Returns the version at {@code address}, which may be in a block. */
     LogRecord readRecord(long address) {
+        if (!Addresses.isInBlock(address)) {
+            return LogRecord.readFrom(new ByteReader(readFrame(address, 0)));
+        }
+        PackedBlock block = readBlock(address);
+        int rank = block.getRank(Addresses.getGroupOffset(address));
+        return new LogRecord(
+                block.getFormat().getOwner(),
+                block.getFormat().getLayoutVersion(),
+                block.getRowId(Addresses.getGroupOffset(address)),
+                block.getChangedHorizon(rank),
+                block.getCreatedHorizon(rank),
+                block.readImage(rank));
+    }
+
+    /** Returns the block that has the version at {@code address}. */
+    PackedBlock readBlock(long address) {
+        long blockAddress = Addresses.getBlockAddress(address);
+        int slot = (int) ((blockAddress * 0x9E3779B97F4A7C15L) >>> -CACHE_BITS);
+        CachedBlock cached = cache[slot];
+        if (cached == null || cached.address() != blockAddress) {
+            cached = new CachedBlock(blockAddress, new PackedBlock(readFrame(address, PackedBlock.PADDING_BYTES), formats::getFormat));
+            cache[slot] = cached;
+        }
+        return cached.block();
+    }
+
+    /** Returns the verified bytes of the record or block at {@code address}, followed by {@code paddingBytes}. */
+    byte[] readFrame(long address, int paddingBytes) {
         LogSegment segment = getSegment(address);
+        int offset = Addresses.getFrameOffset(address);
         try {
-            return LogRecord.readFrom(new ByteReader(segment.readFrame((int) address)));
+            if (segment.holdsBlocks) {
+                segment.readAhead(offset);
+            }
+            return segment.readFrame(offset, paddingBytes);
         } catch (InternalError e) {
             // The JVM reports an I/O error or a truncated file under a mapping in this way.
-            throw recordDamage(
-                    new MalformedDataException("cannot read offset " + (int) address + " of " + segment.path, e));
+            throw recordDamage(new MalformedDataException("cannot read offset " + offset + " of " + segment.path, e));
         } catch (MalformedDataException e) {
             throw recordDamage(e);
         }
@@ -125,44 +184,54 @@ public final class ImageLog implements AutoCloseable {
     }
 
     private LogSegment getSegment(long address) {
-        if (address >= bufferedAddress) {
+        LogSegment segment = findSegment(address);
+        if (address >= bufferedAddress && Addresses.getFrameOffset(address) >= segment.writtenBytes) {
             flushBuffer();
         }
-        LogSegment segment = segments.get((int) (address >>> 32));
+        return segment;
+    }
+
+    private LogSegment findSegment(long address) {
+        LogSegment segment = segments.get(Addresses.getSegmentNumber(address));
         if (segment == null) {
             throw new IllegalStateException("image address 0x" + Long.toHexString(address) + " is absent or released");
         }
         return segment;
     }
 
+    /** Appends a live record. */
     synchronized long appendRecord(LogRecord record) {
-        long address = appender.appendRecord(record);
+        Frame frame = appender.appendRecord(record);
         if (bufferedAddress == Long.MAX_VALUE) {
-            bufferedAddress = address;
+            bufferedAddress = frame.address();
         }
-        return address;
+        addLiveFrame(frame);
+        return frame.address();
     }
 
-    /** Writes {@code recordCount} records and returns their addresses. Concurrent calls write distinct segments. */
-    long[] loadRecords(int recordCount, IntFunction<LogRecord> records) {
-        LogAppender loadAppender =
-                Objects.requireNonNullElseGet(idleLoadAppenders.poll(), () -> new LogAppender(this::createSegment));
+    /** Writes encoded blocks or records, which are not live yet. Concurrent calls write distinct segments. */
+    List<Frame> writeFrames(boolean areBlocks, List<byte[]> bodies) {
+        Deque<LogAppender> idleAppenders = areBlocks ? idleBlockAppenders : idleRecordAppenders;
+        LogAppender borrowed = Objects.requireNonNullElseGet(idleAppenders.poll(), () -> createAppender(areBlocks));
         try {
-            long[] addresses = new long[recordCount];
-            for (int index = 0; index < addresses.length; index++) {
-                addresses[index] = loadAppender.appendRecord(records.apply(index));
-            }
-            loadAppender.flushBuffer();
-            return addresses;
+            List<Frame> frames = bodies.stream().map(borrowed::appendBytes).toList();
+            borrowed.flushBuffer();
+            return frames;
         } finally {
-            idleLoadAppenders.push(loadAppender);
+            idleAppenders.push(borrowed);
         }
     }
 
-    /** Closes the files that {@link #loadRecords} wrote. */
-    public void closeLoadAppenders() {
-        while (!idleLoadAppenders.isEmpty()) {
-            idleLoadAppenders.pop().close();
+    private LogAppender createAppender(boolean holdsBlocks) {
+        return new LogAppender(minCapacity -> createSegment(holdsBlocks, minCapacity));
+    }
+
+    /** Closes the files that {@link #writeFrames} wrote. No call of it may be running. */
+    public void closeIdleAppenders() {
+        for (Deque<LogAppender> idleAppenders : List.of(idleRecordAppenders, idleBlockAppenders)) {
+            while (!idleAppenders.isEmpty()) {
+                idleAppenders.pop().close();
+            }
         }
     }
 
@@ -171,10 +240,10 @@ public final class ImageLog implements AutoCloseable {
         bufferedAddress = Long.MAX_VALUE;
     }
 
-    private synchronized LogSegment createSegment(int minCapacity) {
-        int capacity = Math.max(minCapacity, Math.clamp(computeLiveBytes() / 8, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
+    private synchronized LogSegment createSegment(boolean holdsBlocks, int minCapacity) {
+        int capacity = Math.max(minCapacity, Math.clamp(computeLiveBytes() / 32, MIN_SEGMENT_BYTES, Addresses.MAX_SEGMENT_BYTES));
         try {
-            LogSegment segment = LogSegment.createFile(directory, ++lastNumber, capacity);
+            LogSegment segment = LogSegment.createFile(directory, ++lastNumber, holdsBlocks, capacity);
             editSegments(map -> map.put(segment.number, segment));
             return segment;
         } catch (IOException e) {
@@ -182,22 +251,27 @@ public final class ImageLog implements AutoCloseable {
         }
     }
 
-    /** Accounts for a record to which an index stops pointing, or points again. */
-    void setLive(long address, boolean isLive) {
-        LogSegment segment = getSegment(address);
-        int growth = (isLive ? 1 : -1) * segment.getFrameBytes((int) address);
-        synchronized (this) {
-            segment.liveBytes += growth;
-            discardedBytes -= growth;
-        }
+    /** Accounts for a frame to which an index starts to point. */
+    synchronized void addLiveFrame(Frame frame) {
+        findSegment(frame.address()).liveBytes += frame.byteCount();
     }
 
-    /** Returns the size of the records to which an index points. It is approximate during a load. */
+    /** Accounts for a frame to which an index stops pointing. */
+    synchronized void discardFrame(Frame frame) {
+        findSegment(frame.address()).liveBytes -= frame.byteCount();
+        discardedBytes += frame.byteCount();
+    }
+
+    Frame getFrame(long address) {
+        return new Frame(address, getFrameBytes(address));
+    }
+
+    /** Returns the size of the frames to which an index points. It is approximate during a load. */
     long computeLiveBytes() {
         return getSegments().stream().mapToLong(segment -> segment.liveBytes).sum();
     }
 
-    /** Returns the size of all records that became garbage since the log was opened. */
+    /** Returns the size of all frames that became garbage since the log was opened. */
     long getDiscardedBytes() {
         return discardedBytes;
     }
@@ -206,43 +280,41 @@ public final class ImageLog implements AutoCloseable {
         return segments.values();
     }
 
-    boolean isActive(LogSegment segment) {
-        return appender.isWriting(segment);
-    }
-
     /** Unmaps a segment and leaves its file. */
-    public void removeSegment(LogSegment segment) {
+    void removeSegment(LogSegment segment) {
         editSegments(map -> map.remove(segment.number));
         segment.close();
     }
 
-    private void editSegments(Consumer<Int2ObjectOpenHashMap<LogSegment>> editor) {
+    private synchronized void editSegments(Consumer<Int2ObjectOpenHashMap<LogSegment>> editor) {
         Int2ObjectOpenHashMap<LogSegment> copy = segments.clone();
         editor.accept(copy);
         segments = copy;
     }
 
-    /** Describes the segments that are not compacted, and returns the used size of each file. */
-    public Map<Path, Integer> writeState(ByteWriter output) {
+    /** Describes the segments that are not compacted and the formats of the indexes that exist, and returns the used size of each file. */
+    public synchronized Map<Path, Integer> writeState(ByteWriter output, IntPredicate hasIndex) {
         List<LogSegment> needed = getSegments().stream()
-                .filter(segment -> segment.lastNeededHorizon == Long.MAX_VALUE)
+                .filter(segment -> segment.lastNeededHorizon == Long.MAX_VALUE && segment.writtenBytes > 0)
                 .toList();
+        Map<Path, Integer> files = new HashMap<>();
         view.writeState(output);
+        formats.writeState(output, hasIndex);
         output.writeVarint(lastNumber);
-        output.writeList(needed, segment -> segment.writeState(output));
-        return needed.stream().collect(Collectors.toMap(segment -> segment.path, segment -> segment.usedBytes));
+        output.writeList(needed, segment -> files.put(segment.path, segment.writeState(output)));
+        return files;
     }
 
     /** Opens the segments that {@link #writeState} described, and returns the same result. */
     public Map<Path, Integer> readState(ByteReader input) throws IOException {
         Map<Path, Integer> files = new HashMap<>();
         view = ImageView.readState(this, input);
+        formats.readState(input);
         lastNumber = (int) input.readVarint();
         for (int remaining = input.readLength(); remaining > 0; remaining--) {
             LogSegment segment = LogSegment.readState(directory, input);
             editSegments(map -> map.put(segment.number, segment));
-
-            files.put(segment.path, segment.usedBytes);
+            files.put(segment.path, segment.writtenBytes);
         }
         return files;
     }
@@ -250,7 +322,8 @@ public final class ImageLog implements AutoCloseable {
     @Override
     public synchronized void close() {
         getSegments().forEach(LogSegment::close);
-        closeLoadAppenders();
+        Arrays.fill(cache, null);
+        closeIdleAppenders();
         appender.close();
     }
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.store.rows;
 
+import dev.slicerelay.store.blocks.PackedBlock;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Table;
@@ -59,7 +61,7 @@ final class ImageView implements RowImages {
 
     @Override
     public int getStoredBytes(long address) {
-        return log.getStoredBytes(address);
+        return Addresses.isInBlock(address) ? 0 : log.getFrameBytes(address);
     }
 
     @Override
@@ -69,17 +71,21 @@ final class ImageView implements RowImages {
 
     @Override
     public int getRowId(long address) {
-        return log.readRecord(address).row();
+        return Addresses.isInBlock(address) ? log.readBlock(address).getRowId(Addresses.getGroupOffset(address)) : log.readRecord(address).row();
     }
 
     @Override
     public long getChangedHorizon(long address) {
-        return log.readRecord(address).changedHorizon();
+        if (!Addresses.isInBlock(address)) { return log.readRecord(address).changedHorizon(); }
+PackedBlock block = log.readBlock(address);
+return block.getChangedHorizon(block.getRank(Addresses.getGroupOffset(address)));
     }
 
     @Override
     public long getCreatedHorizon(long address) {
-        return log.readRecord(address).createdHorizon();
+        if (!Addresses.isInBlock(address)) { return log.readRecord(address).createdHorizon(); }
+PackedBlock block = log.readBlock(address);
+return block.getCreatedHorizon(block.getRank(Addresses.getGroupOffset(address)));
     }
 
     void writeState(ByteWriter output) {

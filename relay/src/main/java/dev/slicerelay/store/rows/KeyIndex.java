@@ -1,5 +1,11 @@
 package dev.slicerelay.store.rows;
 
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.TableDiff;
+import dev.slicerelay.store.blocks.PackedBlock;
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.store.memory.PagedArray;
@@ -24,39 +30,53 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndex {
     public static final int NOT_FOUND = -1;
 
-    private static final long HAS_ROW = 1L << 63;
+    private static final long HAS_ROW = RowLocations.HAS_ROW;
     private static final long KEY_ONLY = 1L << 62;
     private static final long QUEUED = 1L << 61;
     /** The id was retired again while queued, so its queue entry has too early a horizon. */
     private static final long REQUEUE = 1L << 60;
 
-    private static final long ADDRESS_MASK = REQUEUE - 1;
+    private static final long ADDRESS_MASK = RowLocations.ADDRESS_MASK;
     private static final long INEXACT_HASH = 1L << 32;
 
-    private final int owner;
+    final RowLocations locations;
+
+private final int owner;
     private final ImageLog log;
 
     private final IntConsumer retirementQueue;
     private final HashChains chains;
-    private final PagedArray entries;
+    
     private final Scalar rowCount;
     private final Scalar hasInexactHashes;
     private final List<PagedArray> useMarkers = new ArrayList<>();
-    private UnaryOperator<byte[]> keyExtractor = UnaryOperator.identity();
+    /** Null in an index of keys without rows. */
+private @Nullable Table table;
+
+private @Nullable BlockLoader loader;
 
     public KeyIndex(int owner, PagedMemory memory, ImageLog log, IntConsumer retirementQueue) {
         this.owner = owner;
         this.log = log;
         this.retirementQueue = retirementQueue;
         chains = new HashChains(memory);
-        entries = memory.createArray();
+        locations = new RowLocations(memory, log);
         rowCount = memory.createScalar();
         hasInexactHashes = memory.createScalar();
     }
 
-    /** Sets the thread-safe function from a row image to its key, before any row is read. */
-    public void setKeyExtractor(UnaryOperator<byte[]> extractor) {
-        keyExtractor = extractor;
+    /** Sets the table before any row is read or written, or switches to one with the same key. No image is rewritten. */
+    public void bindTable(Table next) {
+        if (table == null) {
+            locations.findStaleGroups(getIdLimit());
+        } else if (!TableDiff.between(table, next).keepsImages()) {
+            log.changeLayout(owner, table, next);
+        }
+        table = next;
+    }
+
+    private BlockFormats.Layout getLayout() {
+        return new BlockFormats.Layout(owner, log.getView().getLayoutVersion(owner), requireNonNull(table).columns());
     }
 
     /** Returns 32 bits of hash, and {@link #INEXACT_HASH} unless the key is the canonical image of one int. */
@@ -117,14 +137,14 @@ public final class KeyIndex {
 
     /** Ends a chain of ids at their addresses. */
     public void prefetchAddresses(Prefetcher ids) {
-        ids.followRecords(entries, 2, 0, 0);
+        locations.prefetchGroups(ids);
     }
 
     /** Loads the start of the record of each id that is not {@link #NOT_FOUND}. */
     public void prefetchImages(int[] ids) {
         long[] addresses = new long[ids.length];
         for (int index = 0; index < ids.length; index++) {
-            addresses[index] = ids[index] == NOT_FOUND ? RowImages.ABSENT : entries.getLong(ids[index]) & ADDRESS_MASK;
+            addresses[index] = ids[index] == NOT_FOUND ? RowImages.ABSENT : locations.getEntry(ids[index]) & ADDRESS_MASK;
         }
         log.prefetchImages(addresses);
     }
@@ -140,11 +160,11 @@ public final class KeyIndex {
     }
 
     public byte[] readKey(int id) {
-        long entry = entries.getLong(id);
+        long entry = locations.getEntry(id);
         LogRecord record = log.readRecord(entry & ADDRESS_MASK);
         return (entry & KEY_ONLY) != 0
                 ? record.payload()
-                : keyExtractor.apply(log.getView().getImage(record));
+                : RowWriter.extractKey(requireNonNull(table), log.getView().getImage(record));
     }
 
     /** Returns the id of {@code key}, and creates one without a row if there is none. */
@@ -152,7 +172,7 @@ public final class KeyIndex {
         int id = findId(key);
         if (id == NOT_FOUND) {
             id = addId(key);
-            entries.setLong(id, KEY_ONLY | log.appendRecord(new LogRecord(owner, 0, id, 0, 0, key)));
+            locations.setEntry(id, KEY_ONLY | log.appendRecord(new LogRecord(owner, 0, id, 0, 0, key)));
         }
         return id;
     }
@@ -176,26 +196,23 @@ public final class KeyIndex {
             hashes[index] = hashKey(keys.get(index));
         }
         int firstId;
-        synchronized (chains) {
+BlockLoader blockLoader;
+synchronized (chains) {
+loader = loader == null ? new BlockLoader(log, locations, getLayout()) : loader;
+blockLoader = loader;
             firstId = chains.getIdLimit();
             for (long hash : hashes) {
                 chains.addUnlinkedId(registerHash(hash));
             }
             rowCount.getAndAdd(hashes.length);
         }
-        int layoutVersion = log.getView().getLayoutVersion(owner);
-        long[] addresses = log.loadRecords(
-                images.size(), index -> new LogRecord(owner, layoutVersion, firstId + index, 0, 0, images.get(index)));
-        synchronized (entries) {
-            for (int index = 0; index < addresses.length; index++) {
-                entries.setLong((long) firstId + index, HAS_ROW | addresses[index]);
-            }
-        }
+blockLoader.addRows(firstId, images);
         return firstId;
     }
 
     public void finishLoad() {
-        chains.linkAllIds();
+        if (loader != null) { loader.finishLoad(); loader = null; }
+chains.linkAllIds();
     }
 
     /** Returns the exclusive upper bound of the ids. */
@@ -209,7 +226,7 @@ public final class KeyIndex {
 
     /** Returns the address of the row's image, or {@link RowImages#ABSENT}. */
     public long getAddress(int id) {
-        long entry = entries.getLong(id);
+        long entry = locations.getEntry(id);
         return (entry & HAS_ROW) != 0 ? entry & ADDRESS_MASK : RowImages.ABSENT;
     }
 
@@ -225,39 +242,25 @@ public final class KeyIndex {
 
     /** Stores a version from {@code horizon} of a row that exists since {@code createdHorizon}. */
     public void writeImage(int id, byte[] image, long horizon, long createdHorizon) {
-        ImageView view = log.getView();
-        if (getAddress(id) == RowImages.ABSENT) {
+        long entry = locations.getEntry(id);
+if ((entry & HAS_ROW) == 0) {
             rowCount.getAndAdd(1);
         }
-        replaceAddress(
-                id,
-                log.appendRecord(
-                        new LogRecord(owner, view.getLayoutVersion(owner), id, horizon, createdHorizon, image)));
-        entries.setLong(id, (entries.getLong(id) & ~KEY_ONLY) | HAS_ROW);
-    }
-
-    /** Makes later reads and writes use the layout of {@code next}, which has the key of {@code previous}. No image is rewritten. */
-    public void changeLayout(Table previous, Table next) {
-        log.changeLayout(owner, previous, next);
+        long address = log.appendRecord(new LogRecord(owner, log.getView().getLayoutVersion(owner), id, horizon, createdHorizon, image));
+        locations.setEntry(id, (entry & (QUEUED | REQUEUE)) | HAS_ROW | address);
     }
 
     /** Returns a row to the version that it had at the start of the batch. */
     public void restoreAddress(int id, long address) {
-        log.setLive(address, true);
-        replaceAddress(id, address);
-    }
-
-    private void replaceAddress(int id, long address) {
-        long entry = entries.getLong(id);
-        if ((entry & ADDRESS_MASK) != 0) {
-            log.setLive(entry & ADDRESS_MASK, false);
+        if (RowLocations.isRecord(address)) {
+            log.addLiveFrame(log.getFrame(address));
         }
-        entries.setLong(id, (entry & ~ADDRESS_MASK) | address);
+        locations.setEntry(id, (locations.getEntry(id) & ~ADDRESS_MASK) | address);
     }
 
     /** Deletes an existing row and retires its id. The last image stays as the record of the key. */
     public void deleteRow(int id) {
-        entries.setLong(id, entries.getLong(id) & ~HAS_ROW);
+        locations.setEntry(id, locations.getEntry(id) & ~HAS_ROW);
         rowCount.getAndAdd(-1);
         retireId(id);
     }
@@ -283,51 +286,61 @@ public final class KeyIndex {
     /** Retires the ids in [fromId, toId) that have no row and are not in use, as after {@link #removeUseMarker}. */
     public void retireUnusedIds(int fromId, int toId) {
         for (int id = fromId; id < toId; id++) {
-            long entry = entries.getLong(id);
+            long entry = locations.getEntry(id);
             if (entry != 0 && (entry & (HAS_ROW | QUEUED)) == 0 && !isUsed(id)) {
                 retireId(id);
             }
         }
     }
 
-    /** Makes the id's record garbage, in an index that gets no more look-ups. */
-    public void discardRecord(int id) {
-        replaceAddress(id, 0);
-        entries.setLong(id, 0);
+    /** Makes the versions of the ids in [fromId, toId) garbage, in an index that gets no more look-ups. The range has whole groups. */
+    public void discardIds(int fromId, int toId) {
+        IntStream.range(fromId >> PackedBlock.GROUP_SHIFT, Math.ceilDiv(toId, PackedBlock.MAX_ROW_COUNT)).forEach(locations::discardGroup);
     }
 
     /** Frees the id once the committed horizon is released, unless it then has a row or is in use. */
     public void retireId(int id) {
-        long entry = entries.getLong(id);
+        long entry = locations.getEntry(id);
         if ((entry & HAS_ROW) != 0) {
             return;
         }
         if ((entry & QUEUED) == 0) {
             retirementQueue.accept(id);
         }
-        entries.setLong(id, entry | ((entry & QUEUED) == 0 ? QUEUED : REQUEUE));
+        locations.setEntry(id, entry | ((entry & QUEUED) == 0 ? QUEUED : REQUEUE));
     }
 
     /** Processes an id that has left the retirement queue. */
     public void reclaimId(int id) {
-        long entry = entries.getLong(id);
-        entries.setLong(id, entry & ~(QUEUED | REQUEUE));
+        long entry = locations.getEntry(id);
+        locations.setEntry(id, entry & ~(QUEUED | REQUEUE));
         if (entry == 0 || isUsed(id)) {
             return;
         }
         if ((entry & (HAS_ROW | REQUEUE)) != 0) {
             retireId(id);
         } else {
-            log.setLive(entry & ADDRESS_MASK, false);
-            entries.setLong(id, 0);
+            locations.setEntry(id, 0);
             chains.removeId(id);
         }
     }
 
-    /** Copies the record at {@code address} to the end of the log, if its id still points to it. */
-    void relocateRecord(long address, LogRecord record) {
-        if ((entries.getLong(record.row()) & ADDRESS_MASK) == address) {
-            replaceAddress(record.row(), log.appendRecord(record));
+    /** Adds up to {@code maxCount} groups that should be packed again to {@code rewrites}. */
+    void addRewrites(List<GroupRewrite> rewrites, int maxCount) {
+        for (int group : locations.takeStaleGroups(getIdLimit(), maxCount)) {
+            if (table != null) {
+                long[] addresses = new long[PackedBlock.MAX_ROW_COUNT];
+                Arrays.setAll(addresses, offset -> {
+                    long entry = locations.getEntry((group << PackedBlock.GROUP_SHIFT) + offset);
+                    return (entry & KEY_ONLY) != 0 ? 0 : entry & ADDRESS_MASK;
+                });
+                rewrites.add(new GroupRewrite(getLayout(), group, addresses));
+            }
         }
+    }
+
+    /** Must precede a checkpoint. */
+    public void flushAllocator() {
+        locations.flushAllocator();
     }
 }

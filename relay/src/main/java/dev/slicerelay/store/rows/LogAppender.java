@@ -1,15 +1,14 @@
 package dev.slicerelay.store.rows;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.model.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
-/** Appends records to the image log through a buffer, in segments that no other appender writes. Not thread-safe. */
+/** Appends frames to the image log through a buffer, in segments that no other appender writes. Not thread-safe. */
 final class LogAppender implements AutoCloseable {
     private static final int BUFFER_BYTES = 256 << 10;
 
@@ -19,42 +18,55 @@ final class LogAppender implements AutoCloseable {
     private @Nullable LogSegment segment;
     private @Nullable RandomAccessFile file;
 
+    /** A record or a block. It is readable after {@link #flushBuffer}, and garbage until the log counts it as live. */
+    record Frame(long address, int byteCount) {}
+
     /** {@code segmentFactory} creates a segment with at least the given capacity in bytes. */
     LogAppender(IntFunction<LogSegment> segmentFactory) {
         this.segmentFactory = segmentFactory;
     }
 
-    boolean isWriting(LogSegment candidate) {
-        return candidate.equals(segment);
+    Frame appendRecord(LogRecord record) {
+        body.clear();
+        record.writeTo(body);
+        return appendBody();
     }
 
-    /** Returns the address of the record, which is readable after {@link #flushBuffer}. */
-    long appendRecord(LogRecord record) {
+    /** Appends an encoded record or block. */
+    Frame appendBytes(byte[] bytes) {
+        body.clear();
+        body.writeRaw(bytes, 0, bytes.length);
+        return appendBody();
+    }
+
+    private Frame appendBody() {
+        ByteWriter encoded = body;
         if (buffer.size() >= BUFFER_BYTES) {
             flushBuffer();
         }
-        ByteWriter encoded = body;
-        encoded.clear();
-        record.writeTo(encoded);
         int maxFrameBytes = encoded.size() + LogSegment.MAX_FRAME_OVERHEAD;
         LogSegment target = segment;
-        if (target == null || target.getCapacity() - target.usedBytes < maxFrameBytes) {
+        if (target == null || target.getCapacity() - target.writtenBytes - buffer.size() < maxFrameBytes) {
             target = startSegment(maxFrameBytes);
         }
-        long address = ImageLog.toAddress(target, target.usedBytes);
-        target.appendFrame(encoded, buffer);
-        return address;
+        int start = buffer.size();
+        int offset = target.writtenBytes + start;
+        target.appendFrame(offset, encoded, buffer);
+        return new Frame(Addresses.toAddress(target, offset), buffer.size() - start);
     }
 
     void flushBuffer() {
         if (buffer.size() == 0) {
             return;
         }
+        LogSegment target = requireNonNull(segment);
+        int end = target.writtenBytes + buffer.size();
         try {
             requireNonNull(file).write(buffer.getArray(), 0, buffer.size());
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot append to " + requireNonNull(segment).path, e);
+            throw new UncheckedIOException("cannot append to " + target.path, e);
         }
+        target.writtenBytes = end;
         if (buffer.size() > 4 * BUFFER_BYTES) {
             // Releases the memory that one large row needed.
             body = new ByteWriter();
@@ -79,6 +91,9 @@ final class LogAppender implements AutoCloseable {
     /** Closes the file without flushing the buffer. */
     @Override
     public void close() {
+        if (segment != null) {
+            segment.isOpen = false;
+        }
         try {
             if (file != null) {
                 file.close();

@@ -6,71 +6,188 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
- * Keeps the image log at about 1.5 times its live size, by moving the live records out of the emptiest segment a few at
- * a time. That segment is at least one third garbage, so scanning four bytes for each discarded byte keeps up.
+ * Packs the groups whose rows have changed into new blocks, and keeps the log's garbage at about a fifth of its live size by copying the
+ * live frames out of the emptiest segments.
+ *
+ * <p>One {@link CompactionJob} at a time does the I/O. A job lists a segment's frames, the writer thread selects the live ones, and the
+ * next job copies them. A segment is marked as compacted only between two jobs, so no job holds an address in a released one. The writer
+ * thread owns this object.
  */
-public final class LogCompactor {
-    private static final int SCAN_FACTOR = 4;
-    private static final int MIN_STEP_BYTES = 128 << 10;
+public final class LogCompactor implements AutoCloseable {
+    private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 5;
+    private static final int MAX_REWRITE_COUNT = 1 << 14;
+    private static final int MIN_SCANNED_BYTES = 256 << 10;
+    private static final int MAX_SCANNED_BYTES = 128 << 20;
+
+    /** The garbage is measured again when this much more has accrued. */
+    private static final int CHECK_INTERVAL_BYTES = 16 << 10;
+
+    /** The writer waits for compaction when the excess garbage is above this and above half of the live size. */
+    private static final long MIN_BLOCKING_BYTES = 256 << 20;
 
     private final ImageLog log;
-    private final IntFunction<@Nullable KeyIndex> indexesByOwner;
+    private final Map<Integer, KeyIndex> indexesByOwner;
+    private final Executor executor;
+
+    /** The segments that jobs have begun to list, with the offset at which they continue. */
+    private final Map<LogSegment, Integer> scanOffsets = new LinkedHashMap<>();
+
     private final Deque<LogSegment> compactedSegments = new ArrayDeque<>();
     private final List<Path> releasedFiles = new ArrayList<>();
-    private @Nullable LogSegment segment;
-    private int offset;
-    private long scannedBytes;
+    private @Nullable CompactionJob job;
+    private long nextCheckBytes;
 
-    public LogCompactor(ImageLog log, IntFunction<@Nullable KeyIndex> indexesByOwner) {
+    /** {@code indexesByOwner} is a view of the store's indexes. */
+    public LogCompactor(ImageLog log, Map<Integer, KeyIndex> indexesByOwner, Executor executor) {
         this.log = log;
         this.indexesByOwner = indexesByOwner;
+        this.executor = executor;
     }
 
-    /** Does a part of the outstanding work, so that a large batch is paid for over several commits. */
-    public void runStep(long horizon) {
-        long outstandingBytes = SCAN_FACTOR * log.getDiscardedBytes() - scannedBytes;
-        if (outstandingBytes < MIN_STEP_BYTES) {
-            return;
-        }
-        long scanLimit = scannedBytes + Math.max(MIN_STEP_BYTES, outstandingBytes / 8);
-        while (scannedBytes < scanLimit) {
-            if (segment == null) {
-                segment = chooseSegment();
-                offset = 0;
-            }
-            if (segment == null) {
-                scannedBytes = SCAN_FACTOR * log.getDiscardedBytes();
+    /**
+     * Installs the results of a finished job, and starts the next. No batch may have applied a write since the commit at {@code horizon}.
+     *
+     * @param writeLock excludes the readers of the indexes
+     */
+    public void runStep(long horizon, Lock writeLock) {
+        CompactionJob next = new CompactionJob(log);
+        CompactionJob previous = job;
+        if (previous != null) {
+            if (!previous.isDone() && computeExcessBytes() < Math.max(MIN_BLOCKING_BYTES, log.computeLiveBytes() / 2)) {
                 return;
             }
-            long discardedBefore = log.getDiscardedBytes();
-            long address = ImageLog.toAddress(segment, offset);
-            LogRecord record = log.readRecord(address);
-            KeyIndex index = indexesByOwner.apply(record.owner());
-            if (index != null) {
-                index.relocateRecord(address, record);
+            previous.run();
+            previous.requireSuccess();
+            installResults(previous, writeLock);
+            previous.emptiedSegments.forEach(segment -> markCompacted(segment, horizon));
+            previous.scans.forEach(scan -> selectLiveFrames(scan, next));
+        }
+        for (KeyIndex index : indexesByOwner.values()) {
+            index.addRewrites(next.rewrites, MAX_REWRITE_COUNT - next.rewrites.size());
+        }
+        if (!scanOffsets.isEmpty() || log.getDiscardedBytes() >= nextCheckBytes) {
+            addScans(next);
+        }
+        job = next.isEmpty() ? null : next;
+        if (job != null) {
+            executor.execute(next);
+        }
+    }
+
+    private void installResults(CompactionJob finished, Lock writeLock) {
+        if (finished.rewrites.isEmpty() && finished.moves.isEmpty()) {
+            return;
+        }
+        writeLock.lock();
+        try {
+            for (GroupRewrite rewrite : finished.rewrites) {
+                KeyIndex index = indexesByOwner.get(rewrite.layout.owner());
+                if (index != null) {
+                    rewrite.installBlock(index.locations);
+                }
             }
-            int frameBytes = segment.getFrameBytes(offset);
-            offset += frameBytes;
-            // The copy that a relocation leaves behind creates no further work.
-            long relocationCredit = SCAN_FACTOR * (log.getDiscardedBytes() - discardedBefore);
-            scannedBytes += frameBytes + relocationCredit;
-            scanLimit += relocationCredit;
-            if (offset == segment.usedBytes) {
-                segment.lastNeededHorizon = horizon;
-                compactedSegments.add(segment);
-                segment = null;
+            finished.moves.forEach(this::installCopy);
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    private void installCopy(CompactionJob.OwnedFrame frame) {
+        KeyIndex index = indexesByOwner.get(frame.owner);
+        if (index != null && !Addresses.isInBlock(frame.address)) {
+            index.locations.replaceRecord(frame.item, frame.address, requireNonNull(frame.copy));
+        } else if (index != null && index.locations.getBlockAddress(frame.item) == frame.address) {
+            index.locations.replaceBlock(frame.item, frame.copy);
+        }
+    }
+
+    private void markCompacted(LogSegment segment, long horizon) {
+        if (segment.liveBytes != 0) {
+            throw new IllegalStateException(segment.path + " has " + segment.liveBytes + " live bytes after its compaction, expected 0");
+        }
+        segment.lastNeededHorizon = horizon;
+        compactedSegments.add(segment);
+        scanOffsets.remove(segment);
+        nextCheckBytes = 0;
+    }
+
+    /** Between batches, a frame that is garbage never becomes live again. */
+    private void selectLiveFrames(CompactionJob.Scan scan, CompactionJob next) {
+        for (int element = 0; element < scan.frames.size(); element += 2) {
+            long address = scan.frames.getLong(element);
+            int owner = (int) (scan.frames.getLong(element + 1) >>> 32);
+            int item = (int) scan.frames.getLong(element + 1);
+            KeyIndex index = indexesByOwner.get(owner);
+            if (index != null
+                    && address == (scan.segment.holdsBlocks
+                            ? index.locations.getBlockAddress(item)
+                            : index.locations.getEntry(item) & RowLocations.ADDRESS_MASK)) {
+                next.moves.add(new CompactionJob.OwnedFrame(address, owner, item));
             }
         }
+        scanOffsets.put(scan.segment, scan.offset);
+    }
+
+    /** Continues the begun segments, and begins the emptiest others while the garbage outside the begun ones is too much. */
+    private void addScans(CompactionJob next) {
+        nextCheckBytes = log.getDiscardedBytes() + CHECK_INTERVAL_BYTES;
+        long excessBytes = computeExcessBytes();
+        long budget = Math.clamp(excessBytes / 2, MIN_SCANNED_BYTES, MAX_SCANNED_BYTES);
+        for (LogSegment segment : List.copyOf(scanOffsets.keySet())) {
+            budget -= addScan(segment, budget, next);
+            excessBytes -= getGarbageBytes(segment);
+        }
+        Iterator<LogSegment> emptiestFirst = listClosedSegments()
+                .filter(segment -> !scanOffsets.containsKey(segment))
+                .sorted(Comparator.comparingDouble(segment -> (double) segment.liveBytes / segment.writtenBytes))
+                .toList()
+                .iterator();
+        while (excessBytes > 0 && budget > 0 && emptiestFirst.hasNext()) {
+            LogSegment segment = emptiestFirst.next();
+            budget -= addScan(segment, budget, next);
+            excessBytes -= getGarbageBytes(segment);
+        }
+    }
+
+    /** Returns the cost of the scan. A byte of records costs four, because they are many. */
+    private long addScan(LogSegment segment, long budget, CompactionJob next) {
+        int offset = scanOffsets.computeIfAbsent(segment, _ -> 0);
+        if (offset == segment.writtenBytes || segment.liveBytes == 0) {
+            next.emptiedSegments.add(segment);
+            return 0;
+        }
+        int byteCost = segment.holdsBlocks ? 1 : 4;
+        int byteCount = Math.clamp(budget / byteCost, 0, segment.writtenBytes - offset);
+        if (byteCount > 0) {
+            next.scans.add(new CompactionJob.Scan(segment, offset, offset + byteCount));
+        }
+        return (long) byteCost * byteCount;
+    }
+
+    private long computeExcessBytes() {
+        return listClosedSegments().mapToLong(LogCompactor::getGarbageBytes).sum() - log.computeLiveBytes() / LIVE_BYTES_PER_GARBAGE_BYTE;
+    }
+
+    private Stream<LogSegment> listClosedSegments() {
+        return log.getSegments().stream().filter(segment -> !segment.isOpen && segment.lastNeededHorizon == Long.MAX_VALUE);
+    }
+
+    private static long getGarbageBytes(LogSegment segment) {
+        return segment.writtenBytes - segment.liveBytes;
     }
 
     /** Unmaps the compacted segments that are needed only before {@code imageHorizon}, and deletes those that no checkpoint has. */
@@ -98,18 +215,11 @@ public final class LogCompactor {
         }
     }
 
-    private @Nullable LogSegment chooseSegment() {
-        List<LogSegment> candidates = log.getSegments().stream()
-                .filter(candidate -> candidate.lastNeededHorizon == Long.MAX_VALUE && !log.isActive(candidate))
-                .toList();
-        long garbageBytes = candidates.stream()
-                .mapToLong(candidate -> candidate.usedBytes - candidate.liveBytes)
-                .sum();
-        if (candidates.isEmpty() || garbageBytes <= log.computeLiveBytes() / 2) {
-            return null;
+    /** Cancels a running job, and waits until it has stopped using the log. */
+    @Override
+    public void close() {
+        if (job != null) {
+            job.cancel();
         }
-        return Collections.min(
-                candidates,
-                Comparator.comparingDouble(candidate -> (double) candidate.liveBytes / candidate.usedBytes));
     }
 }

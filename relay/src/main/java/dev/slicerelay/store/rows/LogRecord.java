@@ -22,6 +22,12 @@ record LogRecord(int owner, int layoutVersion, int row, long changedHorizon, lon
                 input.readBytes());
     }
 
+    byte[] toByteArray() {
+        ByteWriter output = new ByteWriter(payload.length + 64);
+        writeTo(output);
+        return output.toByteArray();
+    }
+
     void writeTo(ByteWriter output) {
         output.writeVarint(((long) owner << 1) | (layoutVersion == 0 ? 0 : 1));
         if (layoutVersion != 0) {

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  * be 8 MiB for one row. Advice affects only speed, so it is skipped on a platform without {@code posix_madvise}.
  */
 final class MappingAdvice {
-    // Linux and macOS agree on this value.
+    // Linux and macOS agree on these values.
     private static final int RANDOM = 1;
+    private static final int WILL_NEED = 3;
 
     private static final @Nullable MethodHandle ADVISE = findFunction();
+
+    /** The sizes of a page on the supported platforms. The kernel refuses a range that does not start at one. */
+    private static final int[] PAGE_SIZES = {4 << 10, 16 << 10, 64 << 10};
 
     private MappingAdvice() {}
 
@@ -35,12 +39,19 @@ final class MappingAdvice {
         callFunction(mapping, RANDOM);
     }
 
-    private static void callFunction(MemorySegment range, int advice) {
-        if (ADVISE == null) {
-            return;
+    /** Starts to read the bytes in [start, end) that {@code mapping} has, and does not wait for them. */
+    static void startRead(MemorySegment mapping, long start, long end) {
+        for (int pageSize : PAGE_SIZES) {
+            long alignedStart = start & -pageSize;
+            if (callFunction(mapping.asSlice(alignedStart, Math.min(end, mapping.byteSize()) - alignedStart), WILL_NEED)) {
+                return;
+            }
         }
+    }
+
+    private static boolean callFunction(MemorySegment range, int advice) {
         try {
-            int _ = (int) ADVISE.invokeExact(range, range.byteSize(), advice);
+            return ADVISE == null || (int) ADVISE.invokeExact(range, range.byteSize(), advice) == 0;
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {

@@ -15,7 +15,7 @@ public interface RowImages {
 
     byte[] readImage(long address);
 
-    /** Returns the size of a version with its header, without reading its image. */
+    /** Returns the size of a version with its header, without reading its image, or 0 for a packed one, which has at most 1 KiB. */
     int getStoredBytes(long address);
 
     /** Loads the start of each version into the cache, as a {@link Prefetcher} does. Overwrites {@code addresses}. */

@@ -1,0 +1,230 @@
+package dev.slicerelay.finvale;
+
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.SliceStore;
+import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.plan.PlanBuilder;
+import dev.slicerelay.ledger.plan.RowGroup;
+import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.store.StoreThreading;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+import dev.slicerelay.closure.*;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.plan.*;
+import dev.slicerelay.ledger.window.*;
+import dev.slicerelay.model.*;
+import dev.slicerelay.protocol.*;
+import dev.slicerelay.rules.Definition;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.*;
+import java.time.Duration;
+import java.util.*;
+import java.util.concurrent.*;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.*;
+import java.util.stream.*;
+
+/**
+ * Measures a relay's store and first loads with {@link GeneratedRows}. Arguments: a directory, the row count, the {@link
+ * GeneratedRows.Shape}, and the number of changes. It builds the store unless the directory exists.
+ *
+ * <p>The ledger's clock advances as at the peak rate, so the window and the checkpoints span as many changes as in a relay.
+ */
+public final class StoreBenchmark {
+    private static final int PEAK_RATE = 12_000;
+    private static final int CHECKPOINT_SECONDS = 60;
+    private static final int LOADED_ROW_COUNT = 8000;
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    private final Path directory;
+    private final Dataset dataset;
+    private final GeneratedRows rows;
+    private final GeneratedChanges changes;
+    private long clockNanos;
+
+    private StoreBenchmark(Path directory, long rowCount, GeneratedRows.Shape shape) {
+        this.directory = directory;
+        dataset = new Dataset(new Scale(1, rowCount, 1500, 3, (int) Math.min(300_000, rowCount / 100), 200, 40));
+        rows = new GeneratedRows(dataset, shape);
+        changes = new GeneratedChanges(dataset, rows);
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        new StoreBenchmark(Path.of(arguments[0]), Long.parseLong(arguments[1]), GeneratedRows.Shape.valueOf(arguments[2]))
+                .measureAll(Long.parseLong(arguments[3]));
+        System.exit(0);
+    }
+
+    private void measureAll(long changeCount) throws Exception {
+        Definition definition = rows.createDefinition();
+        if (!Files.exists(directory)) {
+            try (SliceStore store = SliceStore.create(directory, definition)) {
+                measurePhase("generate and load", () -> loadRows(store));
+                measurePhase("closure", () -> store.commitBatch(new Position(1, 1, 0)).size());
+                measurePhase("checkpoint", () -> store.startCheckpoint().join().horizon());
+                printSizes(store);
+            }
+        }
+        long startNanos = System.nanoTime();
+        try (SliceStore store = SliceStore.open(directory, definition, new StoreThreading(Executors.newSingleThreadExecutor(), new ReentrantLock())).orElseThrow()) {
+            System.out.printf(Locale.ROOT, "open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
+            LedgerOptions options = new LedgerOptions(
+                    Duration.ofSeconds(45), Duration.ofDays(1), 64 << 20, ChunkCodec.MAX_ROW_COUNT, 128 << 10, 0, 2L << 30,
+                    Executors.newFixedThreadPool(2), new SplittableRandom(1), () -> clockNanos);
+            Ledger ledger = new Ledger(store, store.getStoreId(), store.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
+            measureFirstLoads(ledger);
+            if (changeCount > 0) {
+                measureChanges(store, ledger, changeCount);
+                measureFirstLoads(ledger);
+            }
+        }
+    }
+
+    private long loadRows(SliceStore store) {
+        record Part(int table, long firstPosition) {}
+        List<Part> parts = new ArrayList<>();
+        for (int table = 0; table < rows.tables.size(); table++) {
+            for (long position = 1; position <= rows.getRowCount(table); position += LOADED_ROW_COUNT) {
+                parts.add(new Part(table, position));
+            }
+        }
+        // Parallel connections deliver the parts of a table out of order.
+        parts.parallelStream().forEach(part -> store.loadRows(
+                part.table(),
+                LongStream.range(part.firstPosition(), Math.min(rows.getRowCount(part.table()) + 1, part.firstPosition() + LOADED_ROW_COUNT))
+                        .mapToObj(position -> rows.createRow(part.table(), rows.findStoredId(part.table(), position), 0))
+                        .toList()));
+        return store.getRowCount();
+    }
+
+    private void measureChanges(SliceStore store, Ledger ledger, long changeCount) throws IOException {
+        long peakBytes = 0;
+        long busyNanos = 0;
+        long intervalCount = Math.ceilDiv(changeCount, PEAK_RATE * CHECKPOINT_SECONDS);
+        for (long interval = 1; interval <= intervalCount; interval++) {
+            List<List<Consumer<SliceStore>>> batches = Stream.generate(() -> changes.createBatch(PEAK_RATE)).limit(CHECKPOINT_SECONDS).toList();
+            long startNanos = System.nanoTime();
+            batches.forEach(batch -> commitBatch(store, ledger, batch));
+            busyNanos += System.nanoTime() - startNanos;
+            store.startCheckpoint().join();
+            peakBytes = Math.max(peakBytes, measureDiskBytes(""));
+            if (interval % Math.ceilDiv(intervalCount, 4) == 0 || interval == intervalCount) {
+                System.out.printf(Locale.ROOT, "%,d changes at %,.0f/s, peak disk %.1f bytes a row%n",
+                        interval * PEAK_RATE * CHECKPOINT_SECONDS, interval * PEAK_RATE * CHECKPOINT_SECONDS * 1e9 / busyNanos,
+                        (double) peakBytes / store.getRowCount());
+                printSizes(store);
+            }
+        }
+        long[] nanos = new long[3000];
+        for (int index = 0; index < nanos.length; index++) {
+            List<Consumer<SliceStore>> batch = changes.createBatch(PEAK_RATE / 100);
+            long startNanos = System.nanoTime();
+            commitBatch(store, ledger, batch);
+            nanos[index] = System.nanoTime() - startNanos;
+        }
+        Arrays.sort(nanos);
+        System.out.printf(Locale.ROOT, "live batch: median %.2f ms, p99 %.2f ms, slowest %.2f ms%n",
+                nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6, nanos[nanos.length - 1] / 1e6);
+        for (Move move : dataset.getMoves()) {
+            Position start = store.getPosition();
+            List<Consumer<SliceStore>> batch = changes.createMove(move);
+            measurePhase("move", () -> commitBatch(store, ledger, batch));
+            measurePhase("  plan and encode one gain", () -> {
+                String office = move.gainers().getFirst().toString();
+                try (Plan plan = Objects.requireNonNull(ledger.planCatchUp(office, start))) {
+                    return encodePlan(ledger, plan);
+                }
+            });
+        }
+    }
+
+    private long commitBatch(SliceStore store, Ledger ledger, List<Consumer<SliceStore>> batch) {
+        batch.forEach(write -> write.accept(store));
+        clockNanos += batch.size() * 1_000_000_000L / PEAK_RATE;
+        ChangeSet changeSet = store.commitBatch(new Position(1, store.getPosition().horizon() + 1, 0));
+        ledger.appendBatch(store.getPosition(), changeSet, () -> {});
+        ledger.releaseHorizons(store::releaseHorizons);
+        return changeSet.size();
+    }
+
+    private void measureFirstLoads(Ledger ledger) {
+        for (int office = 700; office < 700 + Integer.getInteger("benchmark.loads", 4); office++) {
+            String officeId = Integer.toString(office);
+            measurePhase("first load", () -> {
+                long startNanos = System.nanoTime();
+                try (SliceView view = ledger.openView(officeId);
+                        PlanBuilder builder = ledger.createPlanBuilder()) {
+                    IntStream.range(0, rows.tables.size())
+                            .forEach(table -> view.scanRows(table, -1, (row, address) -> builder.insertRow(table, row, address)));
+                    long scannedNanos = System.nanoTime();
+                    try (Plan plan = builder.buildPlan(view)) {
+                        System.out.printf(Locale.ROOT, "%,d rows, scan %.2f s, sort %.2f s; ", plan.getRowCount(),
+                                (scannedNanos - startNanos) / 1e9, (System.nanoTime() - scannedNanos) / 1e9);
+                        return encodePlan(ledger, plan);
+                    }
+                }
+            });
+        }
+    }
+
+    /** Returns the number of encoded bytes. */
+    private static long encodePlan(Ledger ledger, Plan plan) {
+        long byteCount = 0;
+        for (int index = 0; index < plan.getGroupCount(); index++) {
+            RowGroup group = plan.readGroup(index);
+            for (int row = 0; row < group.rowCount(); ) {
+                int firstRow = row;
+                Message.Chunk chunk = group.gatherChunk(firstRow, CHUNK_BYTES)
+                        .orElseGet(() -> ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), null,
+                                group.readEntries(ledger.getSchema(), ledger.getImages(), firstRow, CHUNK_BYTES).stream()
+                                        .map(RowGroup.Entry::image)
+                                        .toList()));
+                row += chunk.rowCount();
+                byteCount += chunk.payload().length;
+            }
+        }
+        return byteCount;
+    }
+
+    private void printSizes(SliceStore store) throws IOException {
+        double rowCount = (double) store.getRowCount();
+        System.out.printf(Locale.ROOT, "bytes for each of %,.0f rows: memory %.1f, images %.1f, pages %.1f, disk %.1f%n",
+                rowCount, store.getMemoryBytes() / rowCount, measureDiskBytes("images") / rowCount,
+                measureDiskBytes("pages") / rowCount, measureDiskBytes("") / rowCount);
+    }
+
+    /** Counts the unwritten end of a sparse segment too. */
+    private long measureDiskBytes(String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(Path::toFile).filter(file -> file.getName().startsWith(prefix)).mapToLong(java.io.File::length).sum();
+        }
+    }
+
+    private static void measurePhase(String name, LongSupplier phase) {
+        var system = (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long startCpuNanos = system.getProcessCpuTime();
+        long startNanos = System.nanoTime();
+        long result = phase.getAsLong();
+        System.out.printf(Locale.ROOT, "%s: %,d in %.3f s, CPU %.2f s%n", name, result,
+                (System.nanoTime() - startNanos) / 1e9, (system.getProcessCpuTime() - startCpuNanos) / 1e9);
+    }
+}
