@@ -1,5 +1,8 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.StoreResources;
+import java.util.concurrent.locks.ReentrantLock;
+
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.sets.WorkerPool;
@@ -18,13 +21,18 @@ final class BuildQueue {
     /** Nodes that are built in one pass over the rows in [fromRow, toRow): the edges and masks of a table, or one other node. */
     record Range(List<GraphNode> nodes, int fromRow, int toRow) {}
 
+    private static final int MIN_ROWS_PER_STEP = 1 << 16;
+    private static final int MAX_ROWS_PER_STEP = 1 << 22;
+
+    private final StoreResources resources;
     private final WorkerPool workers;
     private final Deque<List<GraphNode>> passes = new ArrayDeque<>();
     private long completedCost;
 
     /** Queues the unbuilt nodes of {@code tables} and of {@code stages}, which are in topological order. */
-    BuildQueue(Collection<TableGraph> tables, List<Stage> stages, WorkerPool workers) {
-        this.workers = workers;
+    BuildQueue(Collection<TableGraph> tables, List<Stage> stages, StoreResources resources) {
+this.resources = resources;
+workers = resources.getWorkers();
         tables.forEach(table -> addPasses(table.domains.stream()));
         for (TableGraph table : tables) {
             Map<Integer, List<GraphNode>> nodesByProgress = Stream.<GraphNode>concat(
@@ -58,16 +66,42 @@ final class BuildQueue {
 
     /** Builds rows for about {@code maxCost}. It holds {@code writeLock} while it changes what readers of the store can see. */
     void runStep(long maxCost, Lock writeLock) {
+        List<Range> ranges = new ArrayList<>();
+        for (long cost = 0; cost < maxCost && !passes.isEmpty(); ) {
+            long rowCost = getRowCost(passes.getFirst().getFirst());
+            ranges.add(takeRange(Math.ceilDiv(maxCost - cost, rowCost)));
+            long rangeCost = rowCost * (ranges.getLast().toRow() - ranges.getLast().fromRow());
+            cost += rangeCost;
+            completedCost += rangeCost;
+        }
+        buildRanges(ranges, writeLock);
+    }
+
+    /**
+     * Builds everything, while the caller excludes the readers. Its steps only bound the memory of the pages that are not packed yet, so
+     * they do not split a node that is faster to build at once.
+     */
+    void buildAllNodes() {
+        long totalRowCount = passes.stream().mapToLong(pass -> pass.getFirst().getRowLimit()).sum();
+        int stepRowCount = Math.clamp(totalRowCount / 128, MIN_ROWS_PER_STEP, MAX_ROWS_PER_STEP);
+        while (!passes.isEmpty()) {
+            List<Range> ranges = new ArrayList<>();
+            for (long rowCount = 0; rowCount < stepRowCount && !passes.isEmpty(); ) {
+                GraphNode node = passes.getFirst().getFirst();
+                boolean isWhole = node instanceof ChildSets || (node instanceof Layer layer && layer.isCyclic());
+                ranges.add(takeRange(isWhole ? Long.MAX_VALUE : stepRowCount - rowCount));
+                rowCount += ranges.getLast().toRow() - ranges.getLast().fromRow();
+            }
+            buildRanges(ranges, new ReentrantLock());
+        }
+    }
+
+    private void buildRanges(List<Range> ranges, Lock writeLock) {
         List<Runnable> domainTasks = new ArrayList<>();
         BulkLinker linker = new BulkLinker();
         List<Runnable> setTasks = new ArrayList<>();
-        for (long cost = 0; cost < maxCost && !passes.isEmpty(); ) {
-            GraphNode node = passes.getFirst().getFirst();
-            Range range = takeRange(Math.ceilDiv(maxCost - cost, getRowCost(node)));
-            long rangeCost = getRowCost(node) * (range.toRow() - range.fromRow());
-            cost += rangeCost;
-            completedCost += rangeCost;
-            switch (node) {
+for (Range range : ranges) {
+switch (range.nodes().getFirst()) {
                 case UniqueKeyDomain domain -> domainTasks.add(() -> indexValues(domain, range));
                 case Edge edge -> linker.addRange(edge.table, range);
                 case RuleMask mask -> linker.addRange(mask.table, range);
@@ -78,6 +112,7 @@ final class BuildQueue {
         ParallelTasks.runTasks(domainTasks.size(), task -> domainTasks.get(task).run());
         linker.linkRanges(writeLock);
         setTasks.forEach(Runnable::run);
+resources.packArrays(writeLock);
     }
 
     private Range takeRange(long maxRowCount) {

@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import java.util.function.IntPredicate;
+
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.sets.MultisetHeap;
@@ -16,12 +18,15 @@ final class ChildSets extends GraphNode {
     final KeyDomain domain;
     final List<Flow.ToParent> flows = new ArrayList<>();
 
-    ChildSets(Region region, KeyDomain domain) {
+    private final IntPredicate useMarker;
+
+ChildSets(Region region, KeyDomain domain) {
         super(region);
         this.domain = domain;
         handles = region.getMemory().createArray();
-        heap = new MultisetHeap(region.getMemory());
-        domain.index().addUseMarker(handles);
+        useMarker = value -> handles.getInt(value) != 0;
+heap = new MultisetHeap(region.getMemory());
+        domain.index().addUseMarker(useMarker);
     }
 
     @Override
@@ -34,6 +39,6 @@ final class ChildSets extends GraphNode {
 
     @Override
     void disconnectInputs() {
-        domain.index().removeUseMarker(handles);
+        domain.index().removeUseMarker(useMarker);
     }
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.memory.PackedArray;
+
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.ForeignKey;
@@ -45,7 +47,7 @@ final class Edge extends GraphNode {
     private Schema schema;
 
     /** For each child, its value id plus one. */
-    private final PagedArray values;
+    private final PackedArray values;
 
     private final ChildLists children;
     private final boolean hasChildLists;
@@ -63,7 +65,7 @@ final class Edge extends GraphNode {
         this.table = table;
         this.domain = domain;
         this.hasChildLists = hasChildLists;
-        values = region.getMemory().createArray();
+        values = region.getMemory().createPackedArray();
         children = new ChildLists(region.getMemory());
         bindForeignKey(definition, key);
         table.edges.add(this);
@@ -235,7 +237,7 @@ final class Edge extends GraphNode {
 
     /** Allows concurrent {@link #setValue} calls for distinct rows below {@code rowLimit}. */
     void reserveRows(int rowLimit) {
-        values.reserveBytes((long) rowLimit * Integer.BYTES);
+        values.reserveLength(rowLimit);
     }
 
     /** Stores a reference and updates nothing that depends on it. */

@@ -55,7 +55,7 @@ final class KeyGraph implements AutoCloseable {
 
         tables.addAll(storedTables);
         active = DefinitionGraph.withoutNodes(definition, storedTables);
-        buildQueue = new BuildQueue(List.of(), List.of(), resources.getWorkers());
+        buildQueue = new BuildQueue(List.of(), List.of(), resources);
     }
 
     DefinitionGraph getActive() {
@@ -186,7 +186,7 @@ final class KeyGraph implements AutoCloseable {
     void publishActiveLayers() {
         if (isActivating) {
             isActivating = false;
-            buildQueue.runStep(Long.MAX_VALUE, new ReentrantLock());
+            buildQueue.buildAllNodes();
             for (int table = 0; table < active.tables().size(); table++) {
                 active.tables().get(table).publishLayer(active.sliceLayers().get(table));
             }
@@ -259,7 +259,7 @@ final class KeyGraph implements AutoCloseable {
                 .flatMap(table -> table.masks.stream())
                 .filter(RuleMask::readsClock)
                 .toList();
-        buildQueue = new BuildQueue(tables, stages, resources.getWorkers());
+        buildQueue = new BuildQueue(tables, stages, resources);
     }
 
     /** Must precede a checkpoint. */

@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.memory.PackedArray;
+
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.PagedArray;
@@ -25,7 +27,7 @@ final class Layer extends GraphNode implements AutoCloseable {
 
     final TableGraph table;
     final Stage stage;
-    final PagedArray setsByRow;
+    final PackedArray setsByRow;
 
     /** The {@code all_offices} and {@code office_column} rules. */
     final List<RuleMask> seeds = new ArrayList<>();
@@ -70,8 +72,8 @@ final class Layer extends GraphNode implements AutoCloseable {
     }
 
     /** Returns the set ids in the region of a layer. */
-    static PagedArray getSetsByRow(Region region) {
-        return region.getMemory().getArray(0);
+    static PackedArray getSetsByRow(Region region) {
+        return region.getMemory().getPackedArray(0);
     }
 
     /** Connects a flow whose target is this layer. */
@@ -231,7 +233,7 @@ final class Layer extends GraphNode implements AutoCloseable {
     /** Allows concurrent {@link #updateSets} calls. A layer without seeds and inputs never stores a set. */
     private void reserveRows() {
         if (!seeds.isEmpty() || !inputs.isEmpty()) {
-            setsByRow.reserveBytes((long) Math.min(getRowLimit(), getCoveredRowLimit()) * Integer.BYTES);
+            setsByRow.reserveLength(Math.min(getRowLimit(), getCoveredRowLimit()));
         }
     }
 

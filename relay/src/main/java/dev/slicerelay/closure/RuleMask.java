@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.memory.PackedArray;
+
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Table;
@@ -26,7 +28,7 @@ final class RuleMask extends GraphNode {
     private final OfficeDirectory offices;
 
     /** A set, or the negative marker of an office without a slot. */
-    private final PagedArray values;
+    private final PackedArray values;
 
     private final Scalar hasMarkers;
     private final boolean isConstant;
@@ -42,7 +44,7 @@ final class RuleMask extends GraphNode {
         super(region);
         this.table = table;
         this.offices = offices;
-        values = region.getMemory().createArray();
+        values = region.getMemory().createPackedArray();
         hasMarkers = region.getMemory().createScalar();
         isConstant = isConstant(rule);
         this.nowMicros = nowMicros;
@@ -117,7 +119,7 @@ final class RuleMask extends GraphNode {
 
     /** Allows concurrent {@link #setValue} and {@link #storeTimes} calls for distinct rows below {@code rowLimit}. */
     void reserveRows(int rowLimit) {
-        values.reserveBytes((long) rowLimit * Integer.BYTES);
+        values.reserveLength(rowLimit);
         for (TimeIndex index : timeIndexes) {
             index.reserveRows(rowLimit);
         }

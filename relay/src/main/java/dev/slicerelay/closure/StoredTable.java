@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.memory.PackedArray;
+
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
@@ -37,7 +39,7 @@ final class StoredTable {
     Table table;
 
     /** The set of offices that have each row in their slice. The array belongs to a {@link Layer}. */
-    PagedArray sliceSets;
+    PackedArray sliceSets;
 
     private final StoreResources resources;
 
@@ -45,7 +47,7 @@ final class StoredTable {
     private final PagedArray blockHorizons;
 
     /** The source partition of each row. It stays unallocated while all are 0, as in a table that is not partitioned. */
-    private final PagedArray partitions;
+    private final PackedArray partitions;
 
     private final RowSet deletedRows = new RowSet();
 
@@ -63,10 +65,10 @@ final class StoredTable {
         PagedMemory memory = region.getMemory();
         index = resources.getRegions().getIndex(region);
         index.bindTable(table);
-        sliceSets = memory.createArray();
+        sliceSets = memory.createPackedArray();
         layoutHistory = new LayoutHistory(memory);
         blockHorizons = memory.createArray();
-        partitions = memory.createArray();
+        partitions = memory.createPackedArray();
 
         changes = new TableChanges(resources);
     }
@@ -96,12 +98,7 @@ final class StoredTable {
             loadCopies(partition, images);
             return;
         }
-        RowReader loadReader = new RowReader(table.columns());
-        int firstRow = index.loadRows(
-                images.stream()
-                        .map(image -> RowWriter.encodeKey(table, loadReader.wrap(image)))
-                        .toList(),
-                images);
+int firstRow = index.loadRows(images);
         if (partition != 0) {
             synchronized (partitions) {
                 IntStream.range(firstRow, firstRow + images.size()).forEach(row -> setPartition(row, partition));

@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.memory.PackedArray;
+
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.Row;
@@ -26,7 +28,7 @@ final class UniqueKeyDomain extends GraphNode implements KeyDomain {
     private final KeyIndex index;
 
     /** For each row, its value id plus one. */
-    private final PagedArray valuesByRow;
+    private final PackedArray valuesByRow;
 
     private final ChildLists rowsByValue;
 
@@ -34,7 +36,7 @@ final class UniqueKeyDomain extends GraphNode implements KeyDomain {
         super(region);
         this.index = index;
         this.table = table;
-        valuesByRow = region.getMemory().createArray();
+        valuesByRow = region.getMemory().createPackedArray();
         rowsByValue = new ChildLists(region.getMemory());
         index.addUseMarker(rowsByValue.getUseMarker());
         table.domains.add(this);

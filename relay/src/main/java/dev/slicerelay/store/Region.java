@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.store.memory.PackedHeap;
+
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Scalar;
 import dev.slicerelay.store.rows.KeyIndex;
@@ -13,19 +15,21 @@ public final class Region {
         /** Its memory starts with a {@link KeyIndex}, which keeps records of the image log alive. */
         INDEX,
 
-        /** Its first array has retained office sets. */
+        /** Its first packed array has retained office sets. */
         SETS
     }
 
     final Kind kind;
     final String name;
     private final int id;
-    private final PagedMemory memory = new PagedMemory();
+    private final PagedMemory memory;
 
     /** In a discarded region, the number of elements that have been given back. */
-    final Scalar releasedCount = memory.createScalar();
+    final Scalar releasedCount;
 
-    Region(int id, Kind kind, String name) {
+    Region(int id, Kind kind, String name, PackedHeap heap) {
+memory = new PagedMemory(heap);
+releasedCount = memory.createScalar();
         this.id = id;
         this.kind = kind;
         this.name = name;

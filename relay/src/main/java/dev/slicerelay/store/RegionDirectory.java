@@ -1,5 +1,8 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.store.memory.PackedArray;
+import dev.slicerelay.store.memory.PackedHeap;
+
 import java.util.Collections;
 
 import static java.util.Objects.requireNonNull;
@@ -45,6 +48,7 @@ public final class RegionDirectory {
     private final Int2ObjectOpenHashMap<KeyIndex> indexes = new Int2ObjectOpenHashMap<>();
     private final Function<Region, KeyIndex> indexFactory;
     private final SetStore sets;
+private final PackedHeap heap;
     private final Scalar idLimit;
 
     /** The search for the keys that only a discarded region referenced goes down the region ids, and up each index. */
@@ -52,7 +56,8 @@ public final class RegionDirectory {
 
     private final Scalar searchedKeyCount;
 
-    RegionDirectory(PagedMemory memory, SetStore sets, Function<Region, KeyIndex> indexFactory) {
+    RegionDirectory(PagedMemory memory, PackedHeap heap, SetStore sets, Function<Region, KeyIndex> indexFactory) {
+this.heap = heap;
         this.sets = sets;
         this.indexFactory = indexFactory;
         idLimit = memory.createScalar();
@@ -68,7 +73,7 @@ public final class RegionDirectory {
     /** Returns the restored region with this name, or else a new one. */
     public Region openRegion(Region.Kind kind, String name) {
         return regionsByName.computeIfAbsent(
-                name, _ -> addRegion(new Region(Math.toIntExact(idLimit.getAndAdd(1)), kind, name)));
+                name, _ -> addRegion(new Region(Math.toIntExact(idLimit.getAndAdd(1)), kind, name, heap)));
     }
 
     private Region addRegion(Region region) {
@@ -125,17 +130,17 @@ public final class RegionDirectory {
     /** Returns the cost in elements. */
     private long releaseElements(Region region) {
         KeyIndex index = findIndex(region.getId());
-        PagedArray elements = region.getMemory().getArray(0);
+        PackedArray elements = region.getMemory().getPackedArray(0);
         long limit = switch (region.kind) {
             case PLAIN -> 0;
             case INDEX -> requireNonNull(index).getIdLimit();
-            case SETS -> elements.getReservedBytes() / Integer.BYTES;
+            case SETS -> elements.findLength();
         };
         int cost = index == null ? 1 : ELEMENTS_PER_ID;
         long start = region.releasedCount.get();
         long end = Math.min(limit, start + ELEMENTS_PER_STEP / cost);
         if (index != null) { index.discardIds((int) start, (int) end); } else {
-for (long element = start; element < end; element++) { sets.releaseSet(elements.getInt(element)); } }
+for (long element = start; element < end; element++) { sets.releaseSet(elements.getInt((int) element)); } }
         region.releasedCount.set(end);
         if (end == limit) {
             indexes.remove(region.getId());
@@ -161,7 +166,8 @@ for (long element = start; element < end; element++) { sets.releaseSet(elements.
     void freeReleasedRegions() {
         for (Region region : releasedRegions) {
             regions.remove(region.getId());
-            region.getMemory().close();
+            region.getMemory().freePackedPages();
+region.getMemory().close();
         }
         releasedRegions.clear();
     }
@@ -187,7 +193,7 @@ for (long element = start; element < end; element++) { sets.releaseSet(elements.
     void readState(ByteReader input) {
         for (int remaining = input.readLength(); remaining > 0; remaining--) {
             Region region = addRegion(
-                    new Region((int) input.readVarint(), Region.Kind.valueOf(input.readString()), input.readString()));
+                    new Region((int) input.readVarint(), Region.Kind.valueOf(input.readString()), input.readString(), heap));
             if (input.readBoolean()) {
                 regionsByName.put(region.name, region);
             } else {

@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.store.memory.PackedHeap;
+
 import java.util.concurrent.locks.Lock;
 
 import dev.slicerelay.io.FileOperations;
@@ -39,15 +41,19 @@ public final class StoreResources implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreResources.class);
     private static final int MIN_RECLAIMED_IDS = 4096;
 
+    /** A few milliseconds of work. */
+    private static final int MAX_PACKED_PAGES_PER_STEP = 1 << 13;
+
     private final Path directory;
 private final Lock writeLock;
 
     private final PagedMemory memory = new PagedMemory();
-    private final SetStore sets = new SetStore(memory);
+    private final PackedHeap packedHeap = new PackedHeap(memory);
+private final SetStore sets = new SetStore(memory);
     private final WorkerPool workers = new WorkerPool(sets);
     private final RetirementQueue retiredIds = new RetirementQueue(memory);
     private final Scalar storeId = memory.createScalar();
-    private final RegionDirectory regions = new RegionDirectory(memory, sets, this::createIndex);
+    private final RegionDirectory regions = new RegionDirectory(memory, packedHeap, sets, this::createIndex);
     private final ImageLog log;
     private final LogCompactor compactor;
     private final Checkpointer checkpointer;
@@ -127,6 +133,7 @@ writeLock = threading.writeLock();
     /** Starts a checkpoint of the committed state. No batch and no other checkpoint may be in progress. */
     public CompletableFuture<Position> startCheckpoint(byte[] ownerState) {
         workers.flushAllocators();
+packedHeap.freeRetiredBlocks();
 regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
         log.flushBuffer();
         ByteWriter state = new ByteWriter();
@@ -145,6 +152,13 @@ regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
         });
     }
 
+    private void prefetchKey(long regionAndId) {
+        KeyIndex index = regions.findIndex((int) (regionAndId >>> 32));
+        if (index != null) {
+            index.prefetchImages(new int[] {(int) regionAndId});
+        }
+    }
+
     private void reclaimId(long regionAndId) {
         KeyIndex index = regions.findIndex((int) (regionAndId >>> 32));
         if (index != null) {
@@ -155,6 +169,11 @@ regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
     /** Closes the files that the load wrote. */
     public void finishLoad() {
         log.closeIdleAppenders();
+    }
+
+    /** Packs what a step of building has written to the arrays. {@code lock} excludes the readers. */
+    public void packArrays(Lock lock) {
+        packedHeap.packPages(Integer.MAX_VALUE, lock);
     }
 
     public SpillArray createSpillArray() {
@@ -188,6 +207,9 @@ regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
             regions.freeReleasedRegions();
         }
         sets.reclaimSets();
+packedHeap.packPages(MAX_PACKED_PAGES_PER_STEP, writeLock);
+// The next commit reads these keys while the readers are excluded.
+retiredIds.peekItems(graphHorizon, MIN_RECLAIMED_IDS, this::prefetchKey);
 
         log.flushBuffer();
 compactor.runStep(position.horizon(), writeLock);
@@ -232,6 +254,7 @@ compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
     @Override
     public void close() {
         compactor.close();
+regions.getIndexes().values().forEach(KeyIndex::closeLoader);
 checkpointer.close();
         regions.listMemories().forEach(PagedMemory::close);
         try (memory) {

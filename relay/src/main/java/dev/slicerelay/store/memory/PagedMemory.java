@@ -1,5 +1,9 @@
 package dev.slicerelay.store.memory;
 
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import java.lang.foreign.Arena;
@@ -19,11 +23,46 @@ public final class PagedMemory implements AutoCloseable {
 
     private final Arena arena = Arena.ofShared();
     private final List<PagedArray> arrays = new ArrayList<>();
-    private final List<Scalar> scalars = new ArrayList<>();
+    private final List<PackedArray> packedArrays = new ArrayList<>();
+private final @Nullable PackedHeap heap;
+private final List<Scalar> scalars = new ArrayList<>();
     private final AtomicLong allocatedBytes = new AtomicLong();
     private MemorySegment slab = MemorySegment.NULL;
     private int createdArrayCount;
     private int createdScalarCount;
+    private int createdPackedArrayCount;
+
+    /** Creates memory without packed arrays. */
+    public PagedMemory() {
+        heap = null;
+    }
+
+    /** Creates memory whose packed arrays keep their pages in {@code heap}, which the same checkpoints save. */
+    public PagedMemory(PackedHeap heap) {
+        this.heap = heap;
+    }
+
+    public PackedArray createPackedArray() {
+        return getPackedArray(createdPackedArrayCount++);
+    }
+
+    /** As {@link #getArray}. Packed arrays have their own creation order. */
+    public PackedArray getPackedArray(int index) {
+        while (packedArrays.size() <= index) {
+            packedArrays.add(new PackedArray(new PagedArray(this), requireNonNull(heap)));
+        }
+        return packedArrays.get(index);
+    }
+
+    /** Returns the pages of the packed arrays to their heap, which outlives this memory. */
+    public void freePackedPages() {
+        packedArrays.forEach(PackedArray::freePages);
+    }
+
+    /** Must follow the restore of the pages. */
+    void finishRestore() {
+        packedArrays.forEach(PackedArray::findExpandedPages);
+    }
 
     public PagedArray createArray() {
         return getArray(createdArrayCount++);
@@ -59,19 +98,22 @@ public final class PagedMemory implements AutoCloseable {
     }
 
     List<PagedArray> getArrays() {
-        return arrays;
-    }
+        return Stream.concat(arrays.stream(), packedArrays.stream().map(PackedArray::getDirectory)).toList(); }
 
     /** Writes the scalars and the number of arrays. */
     void writeState(ByteWriter output) {
         output.writeList(scalars, scalar -> output.writeSigned(scalar.get()));
         output.writeVarint(arrays.size());
+output.writeVarint(packedArrays.size());
     }
 
     /** Restores the scalars, and returns the arrays that the checkpoint has. */
     List<PagedArray> readState(ByteReader input) {
         IntStream.range(0, input.readLength()).forEach(index -> getScalar(index).set(input.readSigned()));
-        return IntStream.range(0, input.readLength()).mapToObj(this::getArray).toList();
+        List<PagedArray> restored = new ArrayList<>();
+IntStream.range(0, input.readLength()).forEach(index -> restored.add(getArray(index)));
+IntStream.range(0, input.readLength()).forEach(index -> restored.add(getPackedArray(index).getDirectory()));
+return restored;
     }
 
     /** Returns zeroed memory. Thread-safe. */

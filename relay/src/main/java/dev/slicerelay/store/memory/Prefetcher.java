@@ -21,19 +21,27 @@ public final class Prefetcher {
 
     /** Replaces each id by its int in {@code array}. */
     public Prefetcher followValues(PagedArray array) {
-        return followRecords(array, 1, 0, 0);
+        for (int index = 0; index < idCount; index++) {
+            if (ids[index] >= 0) {
+                ids[index] = array.getInt(ids[index]);
+            }
+        }
+        return this;
+    }
+
+    public Prefetcher followValues(PackedArray array) {
+        return followInts(array, 0);
     }
 
     /** Replaces each id by its link in {@code array}, which holds ids plus one. */
-    public Prefetcher followLinks(PagedArray array) {
-        return followRecords(array, 1, 0, -1);
+    public Prefetcher followLinks(PackedArray array) {
+        return followInts(array, -1);
     }
 
-    /** Replaces each id by {@code bias} plus the int at index {@code field} of its record of {@code recordLength} ints. */
-    public Prefetcher followRecords(PagedArray array, int recordLength, int field, int bias) {
+    private Prefetcher followInts(PackedArray array, int bias) {
         for (int index = 0; index < idCount; index++) {
             if (ids[index] >= 0) {
-                ids[index] = array.getInt((long) recordLength * ids[index] + field) + bias;
+                ids[index] = array.getInt(ids[index]) + bias;
             }
         }
         return this;
@@ -42,9 +50,7 @@ public final class Prefetcher {
     /** Ends the chain at the record of {@code recordLength} ints that each {@code 1 << shift} consecutive ids share. */
     public void loadRecords(PagedArray array, int shift, int recordLength) {
         for (int index = 0; index < idCount; index++) {
-            ids[index] >>= shift;
-        }
-        followRecords(array, recordLength, 0, 0);
+            if (ids[index] >= 0) { ids[index] = array.getInt((long) recordLength * (ids[index] >> shift)); } }
     }
 
     /**

@@ -32,6 +32,19 @@ public final class RetirementQueue {
         array.setLong(writeIndex.getAndAdd(1), item);
     }
 
+    /** Visits some of the items that {@link #drainItems} would remove first. */
+    public void peekItems(long horizon, int maxCount, LongConsumer consumer) {
+        boolean isReading = readIndex.get() < readLimit.get();
+        PagedArray array = arrays[isReading ? (int) readArray.get() : 1 - (int) readArray.get()];
+        long start = isReading ? readIndex.get() : 0;
+        long end = Math.min(start + maxCount, isReading ? readLimit.get() : writeIndex.get());
+        for (long index = start; index < end && ~array.getLong(index) < horizon; index++) {
+            if (array.getLong(index) >= 0) {
+                consumer.accept(array.getLong(index));
+            }
+        }
+    }
+
     /** Removes up to {@code maxCount} items that are needed only before {@code horizon}. The consumer may add items. */
     public void drainItems(long horizon, long maxCount, LongConsumer consumer) {
         for (long count = 0; count < maxCount; count++) {

@@ -1,13 +1,15 @@
 package dev.slicerelay.store.rows;
 
+import java.util.function.IntPredicate;
+
 import dev.slicerelay.model.Hashing;
-import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Prefetcher;
 import java.util.function.IntConsumer;
 
 /**
- * A list of children for each value, in 4.5 bytes a child. A child is in at most one list.
+ * A list of children for each value, in at most 4.5 bytes a child, and far less if siblings have nearby ids. A child is in at most one list.
  *
  * <p>The lists are singly linked. One pseudorandom child id in eight is an <em>anchor</em>, and each anchor and the end of
  * each list have a back link to the previous anchor. A child's predecessor is found by going forward to the next back link, and
@@ -19,19 +21,20 @@ import java.util.function.IntConsumer;
 public final class ChildLists {
     private static final int ANCHOR_SHIFT = 3;
 
-    private final PagedArray firstLinks;
-    private final PagedArray nextLinks;
-    private final PagedArray backLinks;
+    private final PackedArray firstLinks;
+    private final PackedArray nextLinks;
+    private final PackedArray backLinks;
+private final IntPredicate useMarker = value -> getFirstChild(value) != KeyIndex.NOT_FOUND;
 
     public ChildLists(PagedMemory memory) {
-        firstLinks = memory.createArray();
-        nextLinks = memory.createArray();
-        backLinks = memory.createArray();
+        firstLinks = memory.createPackedArray();
+        nextLinks = memory.createPackedArray();
+        backLinks = memory.createPackedArray();
     }
 
     /** Returns the argument of {@link KeyIndex#addUseMarker} that keeps a value in use while its list is not empty. */
-    public PagedArray getUseMarker() {
-        return firstLinks;
+    public IntPredicate getUseMarker() {
+        return useMarker;
     }
 
     /** Returns the first child of {@code value}, or {@link KeyIndex#NOT_FOUND}. */
@@ -41,15 +44,15 @@ public final class ChildLists {
 
     /** Allocates the links of the children below {@code childLimit}. */
     public void reserveChildren(int childLimit) {
-        nextLinks.reserveBytes((long) childLimit * Integer.BYTES);
+        nextLinks.reserveLength(childLimit);
     }
 
     /** Inserts {@code child} at the start of the list of {@code value}. */
     public void addChild(int value, int child) {
-        nextLinks.setInt(child, firstLinks.getInt(value));
+        setNextLink(child, firstLinks.getInt(value));
         firstLinks.setInt(value, child + 1);
         if (isAnchor(child)) {
-            backLinks.setInt(child >> ANCHOR_SHIFT, 0);
+            setBackLink(child, 0);
             setNextBackLink(child, child + 1);
         }
     }
@@ -58,24 +61,24 @@ public final class ChildLists {
     public void removeChild(int value, int child) {
         int backLink;
         if (isAnchor(child)) {
-            backLink = backLinks.getInt(child >> ANCHOR_SHIFT);
+            backLink = getBackLink(child);
             setNextBackLink(child, backLink);
         } else {
             backLink = firstLinks.getInt(value) == child + 1 ? 0 : getNextBackLink(child);
         }
         int previous = (backLink == 0 ? firstLinks.getInt(value) : backLink) - 1;
         if (previous == child) {
-            firstLinks.setInt(value, nextLinks.getInt(child));
+            firstLinks.setInt(value, getNextLink(child));
             return;
         }
-        while (nextLinks.getInt(previous) != child + 1) {
-            previous = nextLinks.getInt(previous) - 1;
+        while (getNextLink(previous) != child + 1) {
+            previous = getNextLink(previous) - 1;
         }
-        nextLinks.setInt(previous, nextLinks.getInt(child));
+        setNextLink(previous, getNextLink(child));
     }
 
     public void visitChildren(int value, IntConsumer consumer) {
-        for (int link = firstLinks.getInt(value); link > 0; link = nextLinks.getInt(link - 1)) {
+        for (int link = firstLinks.getInt(value); link > 0; link = getNextLink(link - 1)) {
             consumer.accept(link - 1);
         }
     }
@@ -90,25 +93,54 @@ public final class ChildLists {
         followFirstChildren(values).followLinks(nextLinks);
     }
 
+    private int getNextLink(int child) {
+        return decodeLink(child, nextLinks.getInt(child));
+    }
+
+    private void setNextLink(int child, int link) {
+        nextLinks.setInt(child, encodeLink(child, link));
+    }
+
+    private int getBackLink(int anchor) {
+        return decodeLink(anchor, backLinks.getInt(anchor >> ANCHOR_SHIFT));
+    }
+
+    private void setBackLink(int anchor, int link) {
+        backLinks.setInt(anchor >> ANCHOR_SHIFT, encodeLink(anchor, link));
+    }
+
+    /**
+     * Returns the link's distance from its child modulo 2^31, and its sign in the lowest bit, so that it packs well. No positive link
+     * points to its own child, which leaves 0 for the link 0.
+     */
+    private static int encodeLink(int child, int link) {
+        return link == 0 ? 0 : ((Math.abs(link) - 1 - child) << 1) | (link >>> 31);
+    }
+
+    private static int decodeLink(int child, int code) {
+        int magnitude = ((code >> 1) + child + 1) & Integer.MAX_VALUE;
+        return code == 0 ? 0 : (code & 1) == 0 ? magnitude : -magnitude;
+    }
+
     private int getNextBackLink(int child) {
-        int link = nextLinks.getInt(findRunEnd(child));
-        return link > 0 ? backLinks.getInt((link - 1) >> ANCHOR_SHIFT) : -link;
+        int link = getNextLink(findRunEnd(child));
+        return link > 0 ? getBackLink(link - 1) : -link;
     }
 
     private void setNextBackLink(int child, int backLink) {
         int last = findRunEnd(child);
-        int link = nextLinks.getInt(last);
+        int link = getNextLink(last);
         if (link > 0) {
-            backLinks.setInt((link - 1) >> ANCHOR_SHIFT, backLink);
+            setBackLink(link - 1, backLink);
         } else {
-            nextLinks.setInt(last, -backLink);
+            setNextLink(last, -backLink);
         }
     }
 
     /** Returns the first child, from {@code child} on, that an anchor or the end of the list follows. */
     private int findRunEnd(int child) {
         int last = child;
-        for (int link = nextLinks.getInt(last); link > 0 && !isAnchor(link - 1); link = nextLinks.getInt(last)) {
+        for (int link = getNextLink(last); link > 0 && !isAnchor(link - 1); link = getNextLink(last)) {
             last = link - 1;
         }
         return last;

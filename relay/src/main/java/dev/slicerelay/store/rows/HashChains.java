@@ -10,7 +10,8 @@ import dev.slicerelay.store.memory.Scalar;
  * the writer. A link is an id plus one, and 0 ends a chain.
  */
 final class HashChains {
-    private static final int IDS_PER_BUCKET = 2;
+    private static final int MAX_ID_COUNT = Integer.MAX_VALUE - 1;
+private static final int IDS_PER_BUCKET = 2;
     private static final int MIN_IDS_PER_TASK = 1 << 16;
 
     /** For each id, its hash and the link to the next id of its bucket or of the free list. */
@@ -94,10 +95,18 @@ final class HashChains {
         return id;
     }
 
-    int addUnlinkedId(int hash) {
-        if (getIdLimit() == Integer.MAX_VALUE - 1) {
-            throw new IllegalStateException("a table exceeds the limit of " + getIdLimit() + " keys");
+    static void requireIdLimit(long newLimit) {
+        if (newLimit > MAX_ID_COUNT) {
+            throw new IllegalStateException("a table exceeds the limit of " + MAX_ID_COUNT + " keys");
         }
+    }
+
+    void reserveIds(int idCount) {
+        nodes.reserveBytes((long) idCount * Long.BYTES);
+    }
+
+    int addUnlinkedId(int hash) {
+        requireIdLimit(getIdLimit() + 1L);
         int id = (int) idLimit.getAndAdd(1);
         nodes.setInt(2L * id, hash);
         return id;

@@ -1,5 +1,7 @@
 package dev.slicerelay.store.rows;
 
+import java.util.function.IntPredicate;
+
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.store.blocks.PackedBlock;
@@ -23,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * Maps keys to dense ids, and each id to a record of the image log. The record is the row's image, or only the key if
  * the id was created for a reference. An id without a row keeps its key until it is {@link #retireId retired} and
  * reclaimed.
- *
- * <p>Memory holds 32 bits of hash for each key. That is a bijection of a key that is one 32-bit integer, so a table of
- * such keys needs no comparison; any other match is confirmed against the log.
  */
 public final class KeyIndex {
     public static final int NOT_FOUND = -1;
@@ -37,7 +36,7 @@ public final class KeyIndex {
     private static final long REQUEUE = 1L << 60;
 
     private static final long ADDRESS_MASK = RowLocations.ADDRESS_MASK;
-    private static final long INEXACT_HASH = 1L << 32;
+    
 
     final RowLocations locations;
 
@@ -45,24 +44,24 @@ private final int owner;
     private final ImageLog log;
 
     private final IntConsumer retirementQueue;
-    private final HashChains chains;
+    private final KeyMap keyMap;
     
     private final Scalar rowCount;
-    private final Scalar hasInexactHashes;
-    private final List<PagedArray> useMarkers = new ArrayList<>();
+    
+    private final List<IntPredicate> useMarkers = new ArrayList<>();
     /** Null in an index of keys without rows. */
 private @Nullable Table table;
 
-private @Nullable BlockLoader loader;
+private @Nullable IndexLoader loader;
 
     public KeyIndex(int owner, PagedMemory memory, ImageLog log, IntConsumer retirementQueue) {
         this.owner = owner;
         this.log = log;
         this.retirementQueue = retirementQueue;
-        chains = new HashChains(memory);
+        keyMap = new KeyMap(memory, this::readKey);
         locations = new RowLocations(memory, log);
         rowCount = memory.createScalar();
-        hasInexactHashes = memory.createScalar();
+        
     }
 
     /** Sets the table before any row is read or written, or switches to one with the same key. No image is rewritten. */
@@ -79,60 +78,20 @@ private @Nullable BlockLoader loader;
         return new BlockFormats.Layout(owner, log.getView().getLayoutVersion(owner), requireNonNull(table).columns());
     }
 
-    /** Returns 32 bits of hash, and {@link #INEXACT_HASH} unless the key is the canonical image of one int. */
-    private static long hashKey(byte[] key) {
-        long zigzag = 0;
-        int last = key.length - 1;
-        boolean isInteger = last >= 1 && last <= 5 && key[0] == 0 && (last == 1 || key[last] != 0);
-        for (int index = last; isInteger && index > 0; index--) {
-            isInteger = (key[index] >= 0) == (index == last);
-            zigzag = (zigzag << 7) | (key[index] & 0x7F);
-        }
-        if (!isInteger || zigzag >>> 32 != 0) {
-            return INEXACT_HASH | (Hashing.hashBytes(key) >>> 32);
-        }
-        // Each step is invertible. Runs of 16 consecutive values share a cache line of buckets.
-        int value = Integer.rotateRight((int) zigzag, 1);
-        int mixed = ((value >>> 4) * 0x9E3779B1) & 0xFFFFFFF;
-        mixed = ((mixed ^ (mixed >>> 14)) * 0x85EBCA6B) & 0xFFFFFFF;
-        mixed ^= mixed >>> 14;
-        return Integer.toUnsignedLong((mixed << 4) | ((value + (mixed >>> 24)) & 15));
-    }
-
     /** Returns the id of {@code key}, or {@link #NOT_FOUND}. Several threads may call it while none writes. */
     public int findId(byte[] key) {
-        long hash = hashKey(key);
-        return confirmId(key, hash, chains.findFirst((int) hash));
+        return keyMap.findId(key);
     }
 
     /**
      * As {@link #findId(byte[])} for at most {@link Prefetcher#GROUP_SIZE} keys, and faster. A null key is not found.
      */
     public int[] findIds(List<byte @Nullable []> keys) {
-        long[] hashes = new long[keys.size()];
-        int[] storedHashes = new int[keys.size()];
-        for (int index = 0; index < hashes.length; index++) {
-            byte[] key = keys.get(index);
-            hashes[index] = key == null ? 0 : hashKey(key);
-            storedHashes[index] = (int) hashes[index];
-        }
-        int[] ids = chains.findFirstIds(storedHashes);
-        if (hasInexactHashes.get() != 0) {
-            prefetchImages(ids);
-        }
-        for (int index = 0; index < ids.length; index++) {
-            byte[] key = keys.get(index);
-            // Siblings are usually adjacent, which saves their look-ups.
-            boolean isRepeated =
-                    index > 0 && hashes[index] == hashes[index - 1] && Arrays.equals(key, keys.get(index - 1));
-            ids[index] =
-                    key == null ? NOT_FOUND : isRepeated ? ids[index - 1] : confirmId(key, hashes[index], ids[index]);
-        }
-        return ids;
-    }
+return keyMap.findIds(keys, this::prefetchImages);
+}
 
     public boolean readsRecordsForLookups() {
-        return hasInexactHashes.get() != 0;
+        return keyMap.readsRecordsForLookups();
     }
 
     /** Ends a chain of ids at their addresses. */
@@ -149,22 +108,10 @@ private @Nullable BlockLoader loader;
         log.prefetchImages(addresses);
     }
 
-    /** Returns the id of {@code key} among those with its hash, of which {@code firstId} is the first. */
-    private int confirmId(byte[] key, long hash, int firstId) {
-        boolean isExact = hash < INEXACT_HASH && hasInexactHashes.get() == 0;
-        int id = firstId;
-        while (id != NOT_FOUND && !isExact && !Arrays.equals(key, readKey(id))) {
-            id = chains.findNext(id);
-        }
-        return id;
-    }
-
     public byte[] readKey(int id) {
         long entry = locations.getEntry(id);
         LogRecord record = log.readRecord(entry & ADDRESS_MASK);
-        return (entry & KEY_ONLY) != 0
-                ? record.payload()
-                : RowWriter.extractKey(requireNonNull(table), log.getView().getImage(record));
+        return (entry & KEY_ONLY) != 0 ? record.payload() : RowWriter.extractKey(requireNonNull(table), log.getView().getImage(record));
     }
 
     /** Returns the id of {@code key}, and creates one without a row if there is none. */
@@ -179,45 +126,39 @@ private @Nullable BlockLoader loader;
 
     /** Creates an id for a key that has none. {@link #writeImage} must follow before the next look-up. */
     public int addId(byte[] key) {
-        return chains.addId(registerHash(hashKey(key)));
-    }
-
-    private int registerHash(long hash) {
-        if (hash >= INEXACT_HASH) {
-            hasInexactHashes.set(1);
-        }
-        return (int) hash;
+        return keyMap.addId(key);
     }
 
     /** Adds rows that cannot be found until {@link #finishLoad}, and returns the first of their consecutive ids. Thread-safe. */
-    public int loadRows(List<byte[]> keys, List<byte[]> images) {
-        long[] hashes = new long[keys.size()];
-        for (int index = 0; index < hashes.length; index++) {
-            hashes[index] = hashKey(keys.get(index));
+    public int loadRows(List<byte[]> images) {
+        return startLoad(images.size()).addRows(images);
+    }
+
+    private synchronized IndexLoader startLoad(int addedRowCount) {
+        rowCount.getAndAdd(addedRowCount);
+        if (loader == null) {
+            loader = new IndexLoader(requireNonNull(table), new BlockLoader(log, locations, getLayout()));
         }
-        int firstId;
-BlockLoader blockLoader;
-synchronized (chains) {
-loader = loader == null ? new BlockLoader(log, locations, getLayout()) : loader;
-blockLoader = loader;
-            firstId = chains.getIdLimit();
-            for (long hash : hashes) {
-                chains.addUnlinkedId(registerHash(hash));
-            }
-            rowCount.getAndAdd(hashes.length);
-        }
-blockLoader.addRows(firstId, images);
-        return firstId;
+        return loader;
     }
 
     public void finishLoad() {
-        if (loader != null) { loader.finishLoad(); loader = null; }
-chains.linkAllIds();
+        if (loader != null) {
+            loader.finishLoad(keyMap);
+        }
+        closeLoader();
+    }
+
+    /** Frees the memory of an unfinished load. */
+    public void closeLoader() {
+        try (IndexLoader _ = loader) {
+            loader = null;
+        }
     }
 
     /** Returns the exclusive upper bound of the ids. */
     public int getIdLimit() {
-        return chains.getIdLimit();
+        return keyMap.getIdLimit();
     }
 
     public long getRowCount() {
@@ -265,18 +206,14 @@ if ((entry & HAS_ROW) == 0) {
         retireId(id);
     }
 
-    /** Declares that an id is in use while its int in {@code array} is not 0. */
-    public void addUseMarker(PagedArray array) {
-        useMarkers.add(array);
-    }
+    /** Declares that an id is in use while {@code marker} is true for it. */
+public void addUseMarker(IntPredicate marker) { useMarkers.add(marker); }
 
-    public void removeUseMarker(PagedArray array) {
-        useMarkers.remove(array);
+    public void removeUseMarker(IntPredicate marker) { useMarkers.remove(marker);
     }
 
     private boolean isUsed(int id) {
-        for (PagedArray marker : useMarkers) {
-            if (marker.getInt(id) != 0) {
+        for (IntPredicate marker : useMarkers) { if (marker.test(id)) {
                 return true;
             }
         }
@@ -320,8 +257,8 @@ if ((entry & HAS_ROW) == 0) {
         if ((entry & (HAS_ROW | REQUEUE)) != 0) {
             retireId(id);
         } else {
-            locations.setEntry(id, 0);
-            chains.removeId(id);
+            keyMap.removeId(id);
+locations.setEntry(id, 0);
         }
     }
 

@@ -1,0 +1,66 @@
+package dev.slicerelay.store.rows;
+
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PagedMemory;
+import java.util.List;
+
+/** Fills an empty {@link KeyIndex} with the rows of a table. The keys wait in temporary memory until their range is known. */
+final class IndexLoader implements AutoCloseable {
+    private final Table table;
+    private final BlockLoader blocks;
+    private final boolean hasIntegerKey;
+    private final PagedMemory temporary = new PagedMemory();
+
+    /** By id, the integer or the hash of its key. */
+    private final PagedArray keyCodes = temporary.createArray();
+
+    private int idCount;
+
+    IndexLoader(Table table, BlockLoader blocks) {
+        this.table = table;
+        this.blocks = blocks;
+        hasIntegerKey = table.keyColumns().size() == 1 && table.getColumns(table.keyColumns()).getFirst().kind().isLong();
+    }
+
+    /** Adds rows with distinct keys, and returns the first of their consecutive ids. Thread-safe. */
+    int addRows(List<byte[]> images) {
+        RowReader reader = new RowReader(table.columns());
+        int keyColumn = table.keyColumns().getFirst();
+        long[] codes = new long[images.size()];
+        for (int index = 0; index < codes.length; index++) {
+            reader.wrap(images.get(index));
+            codes[index] = !hasIntegerKey
+                    ? KeyMap.computeLoadedHash(RowWriter.encodeKey(table, reader))
+                    : reader.isNull(keyColumn) ? KeyMap.NOT_INTEGER : KeyMap.toInteger(reader.getLong(keyColumn));
+        }
+        int firstId = addCodes(codes);
+        blocks.addRows(firstId, images);
+        return firstId;
+    }
+
+    private synchronized int addCodes(long[] codes) {
+        HashChains.requireIdLimit((long) idCount + codes.length);
+        for (long code : codes) {
+            keyCodes.setLong(idCount++, code);
+        }
+        return idCount - codes.length;
+    }
+
+    /** No other call may be running. */
+    void finishLoad(KeyMap keys) {
+        blocks.finishLoad();
+        if (idCount > 0 && hasIntegerKey) {
+            keys.loadIntegers(keyCodes, idCount);
+        } else if (idCount > 0) {
+            keys.loadHashes(keyCodes::getLong, idCount);
+        }
+    }
+
+    @Override
+    public void close() {
+        temporary.close();
+    }
+}
