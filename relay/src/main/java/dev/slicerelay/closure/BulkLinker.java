@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.rows.RowCursor;
+
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
@@ -62,7 +64,7 @@ final class BulkLinker {
 
     /** Returns whether a reference got {@link #MISSING_VALUE}. */
     private static boolean linkRows(Task task) {
-        RowReader reader = task.table().createReader();
+        RowCursor cursor = task.table().createCursor();
         List<ReferenceKey> encoders =
                 task.edges().stream().map(Edge::createEncoder).toList();
         var evaluators = task.masks().stream().map(RuleMask::createEvaluator).toList();
@@ -72,7 +74,7 @@ final class BulkLinker {
         for (int firstRow = task.fromRow(); firstRow < task.toRow(); ) {
             int endRow = firstRow + Math.min(task.toRow() - firstRow, Prefetcher.GROUP_SIZE);
             for (int row = firstRow; row < endRow; row++) {
-                Row columns = task.table().readColumns(row, reader);
+                Row columns = task.table().readColumns(row, cursor);
                 for (int index = 0; index < encoders.size(); index++) {
                     keysByEdge.get(index).add(task.edges().get(index).encodeReference(encoders.get(index), columns));
                 }
@@ -105,11 +107,11 @@ final class BulkLinker {
     }
 
     private static void addMissingValues(Task task) {
-        RowReader reader = task.table().createReader();
+        RowCursor cursor = task.table().createCursor();
         for (Edge edge : task.edges()) {
             for (int row = task.fromRow(); row < task.toRow(); row++) {
                 if (edge.getValue(row) == MISSING_VALUE) {
-                    byte[] key = edge.encodeReference(edge.encoder, task.table().readColumns(row, reader));
+                    byte[] key = edge.encodeReference(edge.encoder, task.table().readColumns(row, cursor));
                     edge.setValue(row, edge.domain.index().findOrAddId(requireNonNull(key)));
                 }
             }

@@ -245,24 +245,25 @@ final class Edge extends GraphNode {
         values.setInt(child, value + 1);
     }
 
-    /** Visits the reserved children below {@code rowLimit} whose value ids are in [fromValue, toValue). */
-    void scanChildren(int rowLimit, int fromValue, int toValue, IntConsumer consumer) {
-        int[] buffer = new int[Math.min(rowLimit, SCANNED_ROW_COUNT)];
-        int firstRow = 0;
-        while (firstRow < rowLimit) {
-            int rowCount = Math.min(buffer.length, rowLimit - firstRow);
-            values.copyInts(firstRow, rowCount, buffer);
+    /** Visits the value id and the set in {@code layer} of each child whose value id is in [fromValue, toValue). */
+    void scanChildren(Layer layer, int fromValue, int toValue, MultisetLoader.ReferenceConsumer consumer) {
+        int[] links = new int[Math.min(layer.getRowLimit(), SCANNED_ROW_COUNT)];
+        int[] sets = new int[links.length];
+        for (long firstRow = 0; firstRow < layer.getRowLimit(); firstRow += links.length) {
+            int rowCount = (int) Math.min(links.length, layer.getRowLimit() - firstRow);
+            values.copyInts((int) firstRow, rowCount, links);
+            layer.copySets((int) firstRow, rowCount, sets);
             int matchCount = 0;
             for (int index = 0; index < rowCount; index++) {
-                int value = buffer[index] - 1;
-                buffer[matchCount] = firstRow + index;
+                int value = links[index] - 1;
+                links[matchCount] = value;
+                sets[matchCount] = sets[index];
                 // The sign bits replace an unpredictable branch.
                 matchCount += (~(value - fromValue) & (value - toValue)) >>> 31;
             }
             for (int index = 0; index < matchCount; index++) {
-                consumer.accept(buffer[index]);
+                consumer.accept(links[index], sets[index]);
             }
-            firstRow += rowCount;
         }
     }
 

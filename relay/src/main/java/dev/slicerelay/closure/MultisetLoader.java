@@ -11,7 +11,7 @@ final class MultisetLoader {
     private static final int VALUES_PER_TASK = 1 << 10;
 
     @FunctionalInterface
-    private interface ReferenceConsumer {
+    interface ReferenceConsumer {
         void accept(int value, int childSet);
     }
 
@@ -78,11 +78,9 @@ final class MultisetLoader {
             for (Flow.ToParent flow : flows) {
                 flow.edge()
                         .scanChildren(
-                                flow.source().getRowLimit(),
-                                (int) ((long) valueLimit * task / taskCount),
+                                flow.source(), (int) ((long) valueLimit * task / taskCount),
                                 (int) (valueLimit * (task + 1L) / taskCount),
-                                row -> consumer.accept(
-                                        flow.edge().getValue(row), flow.source().getSet(row)));
+                                consumer);
             }
         });
     }

@@ -1,5 +1,9 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.memory.BlockHeap;
+import dev.slicerelay.store.sets.SetStore;
+import java.util.function.IntPredicate;
+
 import dev.slicerelay.store.memory.PackedArray;
 
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
@@ -270,49 +274,53 @@ int firstRow = index.loadRows(images);
         });
     }
 
-    /** Implements {@link Slices#scanRows}. */
+    /** Implements {@link Slices#scanRows}. It skips the pages of {@link #sliceSets} that have no changed row, or no set with the slot. */
     void scanRows(int fromRow, int toRow, int slot, long changedAfter, Slices.RowConsumer consumer) {
         int rowLimit = Math.min(toRow, getRowLimit());
         int endBlock = Math.ceilDiv(rowLimit, 1 << BLOCK_SHIFT);
-        int[] sets = new int[SCANNED_BLOCK_COUNT << BLOCK_SHIFT];
-        int block = blockHorizons.findLongAbove(fromRow >> BLOCK_SHIFT, endBlock, changedAfter);
-        while (block < endBlock) {
-            int nextBlock = block + 1;
-            while (nextBlock < Math.min(endBlock, block + SCANNED_BLOCK_COUNT)
-                    && blockHorizons.getLong(nextBlock) > changedAfter) {
-                nextBlock++;
+        int[] sets = new int[PackedArray.PAGE_LENGTH];
+        IntPredicate filter = set -> resources.getSets().containsOffice(set, slot);
+        int firstRow = fromRow;
+        while (firstRow < rowLimit) {
+            int block = changedAfter < 0 ? firstRow >> BLOCK_SHIFT : blockHorizons.findLongAbove(firstRow >> BLOCK_SHIFT, endBlock, changedAfter);
+            if (block == endBlock) {
+                return;
             }
-            int firstRow = Math.max(fromRow, block << BLOCK_SHIFT);
-            scanRun(
-                    firstRow,
-                    (int) Math.min(rowLimit, (long) nextBlock << BLOCK_SHIFT) - firstRow,
-                    slot,
-                    sets,
-                    consumer);
-            block = blockHorizons.findLongAbove(nextBlock, endBlock, changedAfter);
+            firstRow = Math.max(firstRow, block << BLOCK_SHIFT);
+            int page = firstRow >> PackedArray.PAGE_SHIFT;
+            int rowCount = Math.min(rowLimit - 1, firstRow | (PackedArray.PAGE_LENGTH - 1)) + 1 - firstRow;
+            if (sliceSets.isConstantPage(page)
+                    ? filter.test(sliceSets.getInt(firstRow))
+                    : sliceSets.mayContainValue(page, SetStore.getSingleton(slot), OfficeSets.ALL, BlockHeap.RESERVED_ID_COUNT)) {
+                scanRun(firstRow, rowCount, changedAfter, filter, sets, consumer);
+            }
+            firstRow += rowCount;
         }
     }
 
     /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
-    private void scanRun(int firstRow, int rowCount, int slot, int[] sets, Slices.RowConsumer consumer) {
+    private void scanRun(int firstRow, int rowCount, long changedAfter, IntPredicate filter, int[] sets, Slices.RowConsumer consumer) {
         sliceSets.copyInts(firstRow, rowCount, sets);
-        OfficeSets officeSets = resources.getSets();
+        for (int offset = 0; changedAfter >= 0 && offset < rowCount; ) {
+            int end = Math.min(rowCount, ((firstRow + offset) | ((1 << BLOCK_SHIFT) - 1)) - firstRow + 1);
+            if (blockHorizons.getLong((firstRow + offset) >> BLOCK_SHIFT) <= changedAfter) {
+                Arrays.fill(sets, offset, end, OfficeSets.EMPTY);
+            }
+            offset = end;
+        }
         int lastSet = OfficeSets.EMPTY;
         int containsSlot = 0;
         int memberCount = 0;
         for (int offset = 0; offset < rowCount; offset++) {
             if (sets[offset] != lastSet) {
                 lastSet = sets[offset];
-                containsSlot = officeSets.containsOffice(lastSet, slot) ? 1 : 0;
+                containsSlot = filter.test(lastSet) ? 1 : 0;
             }
-            sets[offset] = containsSlot;
+            sets[memberCount] = firstRow + offset;
             memberCount += containsSlot;
         }
-        for (int offset = 0; memberCount > 0; offset++) {
-            if (sets[offset] != 0) {
-                memberCount--;
-                consumer.accept(firstRow + offset, index.getAddress(firstRow + offset));
-            }
+        for (int member = 0; member < memberCount; member++) {
+            consumer.accept(sets[member], index.getAddress(sets[member]));
         }
     }
 }

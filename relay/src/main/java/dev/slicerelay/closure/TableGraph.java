@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.rows.RowCursor;
+
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
@@ -189,6 +191,17 @@ final class TableGraph {
     @Nullable
     Row readColumns(int row, RowReader threadReader) {
         return index.getAddress(row) == ABSENT ? null : threadReader.wrap(readImage(row));
+    }
+
+    RowCursor createCursor() {
+        return new RowCursor(resources.getImages(), rows.table.columns());
+    }
+
+    /** As {@link #readColumns(int, RowReader)}, for a scan that needs few of the columns. */
+    @Nullable
+    Row readColumns(int row, RowCursor cursor) {
+        long address = index.getAddress(row);
+        return address == ABSENT ? null : cursor.readRow(address);
     }
 
     /** Updates the edges and masks of {@code entryCount} written rows. {@link Edge#updateParents} must follow. */

@@ -39,7 +39,7 @@ final class ChunkEncoder {
 
     /** Encodes as many rows from {@code firstRow} on as fit in one chunk, which may be a {@link PartialChunk} if {@code omitsValues}. */
     Chunk encodeGroup(RowGroup group, int firstRow, boolean omitsValues) {
-        return group.gatherChunk(firstRow, chunkBytes)
+        return group.gatherChunk(ledger.getSchema(), ledger.getImages(), firstRow, chunkBytes)
                 .orElseGet(() -> encodeEntries(group, readEntries(group, firstRow), omitsValues));
     }
 

@@ -109,7 +109,7 @@ public final class MoveBenchmark {
 
     private Chunk encodeChunk(RowGroup group, int firstRow) {
         int maxBytes = 256 << 10;
-        return group.gatherChunk(firstRow, maxBytes)
+        return group.gatherChunk(ledger.getSchema(), ledger.getImages(), firstRow, maxBytes)
                 .orElseGet(() -> ChunkCodec.encodeChunk(
                         ledger.getSchema(),
                         group.table(),

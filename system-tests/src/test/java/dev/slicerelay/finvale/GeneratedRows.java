@@ -1,5 +1,8 @@
 package dev.slicerelay.finvale;
 
+import dev.slicerelay.model.ByteWriter;
+import java.util.BitSet;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Hashing;
@@ -57,7 +60,7 @@ final class GeneratedRows {
     private final Dataset dataset;
     private final Shape shape;
     private final Map<String, Integer> tableIndexes = new HashMap<>();
-    private final Map<ValueType, Row[]> pools = new EnumMap<>(ValueType.class);
+    private final Map<ValueType, ValuePool> pools = new EnumMap<>(ValueType.class);
     private final List<List<ColumnDefinition>> columns = new ArrayList<>();
     private final long[] rowCounts;
 
@@ -91,7 +94,35 @@ final class GeneratedRows {
         dataset.getLists().forEach(list -> list.offices().forEach(office -> assignments.add(new long[] {office, list.id()})));
         SplittableRandom random = new SplittableRandom(1);
         for (ValueType type : ValueType.values()) {
-            pools.put(type, Stream.generate(() -> parseValue(type, type.generateValue(random))).limit(POOL_SIZE).toArray(Row[]::new));
+            pools.put(type, new ValuePool(type, random));
+        }
+    }
+
+    /** Values of one type, in arrays that stay cached. */
+    private static final class ValuePool {
+        private final long[] values = new long[POOL_SIZE];
+        private final BitSet nulls = new BitSet();
+        private final ByteWriter strings = new ByteWriter();
+
+        ValuePool(ValueType type, SplittableRandom random) {
+            for (int index = 0; index < POOL_SIZE; index++) {
+                Row value = parseValue(type, type.generateValue(random));
+                nulls.set(index, value.isNull(0));
+                values[index] = value.isLong(0) ? value.getLong(0) : ((long) strings.size() << 32) | value.getLength(0);
+                if (!value.isLong(0)) {
+                    strings.writeRaw(value.getArray(), value.getOffset(0), value.getLength(0));
+                }
+            }
+        }
+
+        void addValue(RowWriter writer, int index) {
+            if (nulls.get(index)) {
+                writer.addNull();
+            } else if (strings.size() == 0) {
+                writer.addLong(values[index]);
+            } else {
+                writer.addBytes(strings.getArray(), (int) (values[index] >>> 32), (int) values[index]);
+            }
         }
     }
 
@@ -188,7 +219,7 @@ final class GeneratedRows {
         for (int index = 0; index < columns.get(table).size(); index++) {
             long hash = Hashing.addLong(rowHash, index == lastColumn ? index + (version << 8) : index);
             switch (columns.get(table).get(index)) {
-                case Value value -> writer.addValue(requireNonNull(pools.get(value.type()))[(int) (hash >>> 48)], 0);
+                case Value value -> requireNonNull(pools.get(value.type())).addValue(writer, (int) (hash >>> 48));
                 case Reference reference -> {
                     int parent = findTable(reference.parent());
                     addKey(writer, parent, referenceCount < firstParents.length

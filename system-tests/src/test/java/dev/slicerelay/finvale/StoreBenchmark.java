@@ -193,7 +193,7 @@ public final class StoreBenchmark {
             RowGroup group = plan.readGroup(index);
             for (int row = 0; row < group.rowCount(); ) {
                 int firstRow = row;
-                Message.Chunk chunk = group.gatherChunk(firstRow, CHUNK_BYTES)
+                Message.Chunk chunk = group.gatherChunk(ledger.getSchema(), ledger.getImages(), firstRow, CHUNK_BYTES)
                         .orElseGet(() -> ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), null,
                                 group.readEntries(ledger.getSchema(), ledger.getImages(), firstRow, CHUNK_BYTES).stream()
                                         .map(RowGroup.Entry::image)

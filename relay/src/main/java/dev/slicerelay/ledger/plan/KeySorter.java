@@ -5,17 +5,23 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.RowCursor;
 import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
  * Sorts the rows of one table and operation by primary key, in bounded memory.
@@ -25,7 +31,6 @@ import java.util.function.IntFunction;
  * the rows in a temporary file even if only a few are out of order. The order affects only speed, so very large rows are not read, and go last.
  */
 final class KeySorter {
-
     private static final int GROUPS_PER_RUN = 32;
     private static final int BLOCK_BYTES = 16 * 1024;
     private static final int MAX_READ_ROW_BYTES = 1 << 20;
@@ -33,32 +38,22 @@ final class KeySorter {
     private final RowImages images;
     private final Table table;
 
-    /** A row of a group. Its sort key is {@code prefix} followed by {@code suffix}, both unsigned. */
-    record SortedRow(long prefix, byte[] suffix, RowGroup.Reference reference) implements Comparable<SortedRow> {
-        @Override
-        public int compareTo(SortedRow other) {
-            return SortKeyEncoder.compareKeys(prefix, suffix, other.prefix, other.suffix);
-        }
-    }
-
     KeySorter(Table table, RowImages images) {
         this.images = images;
         this.table = table;
     }
 
     /** Passes the rows of the groups to {@code consumer} in key order. Sorted runs wait in {@code storage}. */
-    void sortRows(
-            int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage, Consumer<RowGroup.Reference> consumer) {
-        PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparing(run -> run.head));
+    void sortRows(int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage, Consumer<RowGroup.Reference> consumer) {
+        PriorityQueue<Run> runs = new PriorityQueue<>(Run::compareHeads);
         Run[] sortedRuns = new Run[Math.ceilDiv(groupCount, GROUPS_PER_RUN)];
-        ParallelTasks.runTasks(
-                sortedRuns.length, run -> sortedRuns[run] = sortRun(run * GROUPS_PER_RUN, groupCount, groups, storage));
+        ParallelTasks.runTasks(sortedRuns.length, run -> sortedRuns[run] = sortRun(run * GROUPS_PER_RUN, groupCount, groups, storage));
         Collections.addAll(runs, sortedRuns);
         for (Run run = runs.poll(); run != null; ) {
-            consumer.accept(run.head.reference());
+            consumer.accept(new RowGroup.Reference(run.key, run.address, run.oldAddress));
             if (!run.advanceHead()) {
                 run = runs.poll();
-            } else if (!runs.isEmpty() && runs.element().head.compareTo(run.head) < 0) {
+            } else if (!runs.isEmpty() && runs.element().compareHeads(run) < 0) {
                 runs.add(run);
                 run = runs.poll();
             }
@@ -66,50 +61,120 @@ final class KeySorter {
     }
 
     private Run sortRun(int firstGroup, int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage) {
-        SortKeyEncoder encoder = new SortKeyEncoder(table);
-        List<SortedRow> rows = new ArrayList<>();
-        for (int index = firstGroup; index < Math.min(groupCount, firstGroup + GROUPS_PER_RUN); index++) {
-            RowGroup group;
-            synchronized (this) {
-                group = groups.apply(index);
-            }
-            group.readReferences(0).forEach(reference -> rows.add(readSortKey(reference, encoder)));
+        List<RowGroup> runGroups;
+        synchronized (this) {
+            runGroups = IntStream.range(firstGroup, Math.min(groupCount, firstGroup + GROUPS_PER_RUN)).mapToObj(groups).toList();
         }
-        Collections.sort(rows);
+        UnsortedRows rows = new UnsortedRows(runGroups.stream().mapToInt(RowGroup::rowCount).sum());
+        for (RowGroup group : runGroups) {
+            List<RowGroup.Reference> references = group.readReferences(0);
+            for (int start = 0; start < references.size(); start += Prefetcher.GROUP_SIZE) {
+                rows.addRows(references.subList(start, Math.min(references.size(), start + Prefetcher.GROUP_SIZE)));
+            }
+        }
         return new Run(rows, storage);
     }
 
-    private SortedRow readSortKey(RowGroup.Reference reference, SortKeyEncoder encoder) {
-        byte[] key = reference.key();
-        if (key != null) {
-            encoder.encodeKey(key);
-        } else if (images.getStoredBytes(reference.address()) <= MAX_READ_ROW_BYTES) {
-            encoder.encodeImage(images.readImage(reference.address()));
-        } else {
-            return new SortedRow(-1, ByteArrays.EMPTY_ARRAY, reference);
+    /** The rows of one run. A row's sort key is its prefix followed by its suffix, both unsigned. */
+    private final class UnsortedRows {
+        final long[] prefixes;
+        final long[] addresses;
+        final long[] oldAddresses;
+
+        /** An empty suffix is null, so integer keys store no reference. */
+        final byte[] @Nullable [] suffixes;
+
+        final byte[] @Nullable [] keys;
+
+        private final SortKeyEncoder encoder = new SortKeyEncoder(table);
+        private final RowCursor cursor = new RowCursor(images, table.columns());
+        private int rowCount;
+
+        UnsortedRows(int capacity) {
+            prefixes = new long[capacity];
+            addresses = new long[capacity];
+            oldAddresses = new long[capacity];
+            suffixes = new byte[capacity][];
+            keys = new byte[capacity][];
         }
-        return new SortedRow(encoder.getPrefix(), encoder.copySuffix(), reference);
+
+        void addRows(List<RowGroup.Reference> references) {
+            for (int index = 0; index < references.size(); index++) {
+                addresses[rowCount + index] = references.get(index).address();
+                oldAddresses[rowCount + index] = references.get(index).oldAddress();
+            }
+            images.prefetchImages(Arrays.copyOfRange(addresses, rowCount, rowCount + references.size()));
+            for (RowGroup.Reference reference : references) {
+                readSortKey(reference.key(), rowCount++);
+            }
+        }
+
+        private void readSortKey(byte @Nullable [] key, int row) {
+            if (key != null) {
+                keys[row] = key;
+                encoder.encodeKey(key);
+            } else if (images.getStoredBytes(addresses[row]) <= MAX_READ_ROW_BYTES) {
+                encoder.encodeRow(cursor.readRow(addresses[row]));
+            } else {
+                prefixes[row] = -1;
+                return;
+            }
+            prefixes[row] = encoder.getPrefix();
+            byte[] suffix = encoder.copySuffix();
+            if (suffix.length > 0) {
+                suffixes[row] = suffix;
+            }
+        }
+
+        byte[] getSuffix(int row) {
+            return Objects.requireNonNullElse(suffixes[row], ByteArrays.EMPTY_ARRAY);
+        }
+
+        /** A merge sort takes linear time for rows that are mostly in order. */
+        int[] sortIndexes() {
+            int[] indexes = IntStream.range(0, rowCount).toArray();
+            IntArrays.mergeSort(indexes, (first, second) -> prefixes[first] != prefixes[second]
+                    ? Long.compareUnsigned(prefixes[first], prefixes[second])
+                    : Arrays.compareUnsigned(getSuffix(first), getSuffix(second)));
+            return indexes;
+        }
     }
 
-    /** Sorted rows, of which one block at a time is in memory. */
+    /** Sorted rows, of which one block at a time is in memory. A row has its prefix and address as differences from the previous ones. */
     private static final class Run {
         private final SpillBuffer storage;
         private final Queue<SpillBuffer.Handle> blocks = new ArrayDeque<>();
         private final ByteReader input = new ByteReader(ByteArrays.EMPTY_ARRAY);
-        SortedRow head;
 
-        Run(List<SortedRow> rows, SpillBuffer storage) {
+        // The head, which is the first row that has not been consumed.
+        private long prefix;
+        private byte[] suffix = ByteArrays.EMPTY_ARRAY;
+        long address;
+        long oldAddress;
+        byte @Nullable [] key;
+
+        Run(UnsortedRows rows, SpillBuffer storage) {
             this.storage = storage;
             ByteWriter block = new ByteWriter();
-            for (SortedRow row : rows) {
+            long previousPrefix = 0;
+            long previousAddress = 0;
+            for (int row : rows.sortIndexes()) {
                 if (block.size() >= BLOCK_BYTES) {
                     storeBlock(block);
                 }
-                writeRow(row, block);
+                block.writeVarint(rows.prefixes[row] - previousPrefix);
+                block.writeSigned(rows.addresses[row] - previousAddress);
+                block.writeVarint(rows.oldAddresses[row]);
+                block.writeBytes(rows.getSuffix(row));
+                if (rows.addresses[row] == RowImages.ABSENT) {
+                    block.writeBytes(requireNonNull(rows.keys[row]));
+                }
+                previousPrefix = rows.prefixes[row];
+                previousAddress = rows.addresses[row];
             }
             storeBlock(block);
             synchronized (storage) {
-                head = readRow();
+                advanceHead();
             }
         }
 
@@ -121,36 +186,28 @@ final class KeySorter {
             block.clear();
         }
 
+        int compareHeads(Run other) {
+            return SortKeyEncoder.compareKeys(prefix, suffix, other.prefix, other.suffix);
+        }
+
         /** Returns false at the end. */
         boolean advanceHead() {
-            if (!input.hasRemaining() && blocks.isEmpty()) {
-                return false;
-            }
-            head = readRow();
-            return true;
-        }
-
-        private static void writeRow(SortedRow row, ByteWriter output) {
-            RowGroup.Reference reference = row.reference();
-            output.writeFixedLong(row.prefix());
-            output.writeBytes(row.suffix());
-            output.writeVarint(reference.address());
-            output.writeVarint(reference.oldAddress());
-            if (reference.key() != null) {
-                output.writeBytes(reference.key());
-            }
-        }
-
-        private SortedRow readRow() {
             if (!input.hasRemaining()) {
+                if (blocks.isEmpty()) {
+                    return false;
+                }
                 input.reset(storage.readBytes(blocks.remove()));
             }
-            long prefix = input.readFixedLong();
-            byte[] suffix = input.readBytes();
-            long address = input.readVarint();
-            long oldAddress = input.readVarint();
-            byte[] key = address == RowImages.ABSENT ? input.readBytes() : null;
-            return new SortedRow(prefix, suffix, new RowGroup.Reference(key, address, oldAddress));
+            prefix += input.readVarint();
+            address += input.readSigned();
+            oldAddress = input.readVarint();
+            int suffixLength = input.readLength();
+            suffix = suffixLength == 0 ? ByteArrays.EMPTY_ARRAY : new byte[suffixLength];
+            for (int index = 0; index < suffixLength; index++) {
+                suffix[index] = (byte) input.readByte();
+            }
+            key = address == RowImages.ABSENT ? input.readBytes() : null;
+            return true;
         }
     }
 }

@@ -1,5 +1,9 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.ChunkCodec;
+import java.util.Arrays;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
@@ -48,7 +52,15 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
     }
 
     @Override
-    public Optional<Chunk> gatherChunk(int firstRow, int maxBytes) {
-        return Optional.empty();
+    public Optional<Chunk> gatherChunk(Schema schema, RowImages images, int firstRow, int maxBytes) {
+        if (byKey || operation == Operation.UPDATE) {
+            return Optional.empty();
+        }
+        ByteReader input = new ByteReader(data.array());
+        long[] addresses = new long[Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT)];
+        for (int row = 0; row < addresses.length; row++) {
+            addresses[row] = (row == 0 ? RowImages.ABSENT : addresses[row - 1]) + input.readSigned();
+        }
+        return StoredChunkEncoder.encodeChunk(schema.getTable(table), images, this, Arrays.copyOfRange(addresses, firstRow, addresses.length), maxBytes);
     }
 }

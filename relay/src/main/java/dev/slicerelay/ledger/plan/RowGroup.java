@@ -46,8 +46,8 @@ public sealed interface RowGroup permits ListedGroup, SelectedGroup {
     /** Returns the stored size of the versions of the row at {@code rowIndex}, or 0 if the group has no large rows. */
     int getStoredBytes(RowImages images, int rowIndex);
 
-    /** Encodes the rows from {@code firstRow} on, up to about {@code maxBytes}, if they are available as shared columns. */
-    Optional<Chunk> gatherChunk(int firstRow, int maxBytes);
+    /** Encodes the rows from {@code firstRow} on, up to about {@code maxBytes}, if that is faster than from {@link #readEntries}. */
+Optional<Chunk> gatherChunk(Schema schema, RowImages images, int firstRow, int maxBytes);
 
     /**
      * Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. A row

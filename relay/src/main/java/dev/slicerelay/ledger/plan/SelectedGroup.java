@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.model.Schema;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.protocol.Message.Chunk;
@@ -74,7 +76,7 @@ record SelectedGroup(SharedRows rows, Operation operation, int firstRank, BitSet
     }
 
     @Override
-    public Optional<Chunk> gatherChunk(int firstRow, int maxBytes) {
+    public Optional<Chunk> gatherChunk(Schema schema, RowImages images, int firstRow, int maxBytes) {
         return Optional.of(rows.getEncoder().encodeChunk(this, firstRow, maxBytes));
     }
 }

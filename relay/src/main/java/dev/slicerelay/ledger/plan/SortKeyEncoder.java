@@ -36,6 +36,11 @@ final class SortKeyEncoder {
         encodeRow(imageReader.wrap(image), true);
     }
 
+    /** {@code row} has all columns of the table. */
+    void encodeRow(Row row) {
+        encodeRow(row, true);
+    }
+
     void encodeKey(byte[] key) {
         encodeRow(keyReader.wrap(key), false);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * as the parents and office sets of rows that were stored together have.
  *
  * <p>An element of a <em>packed</em> page is a linear function of its index plus a code of a fixed bit width. The highest codes select
- * exceptions instead. The first write to such a page <em>expands</em> it to plain ints, and {@link PackedHeap#packPages} packs it again
+ * exceptions instead. The write of a value that has no code <em>expands</em> the page to plain ints, and {@link PackedHeap#packPages} packs it again
  * later. A page that does not compress stays plain.
  *
  * <p>Several threads may write distinct elements below a {@link #reserveLength reserved} length, and read the others meanwhile.
@@ -129,10 +129,13 @@ public final class PackedArray {
         } else {
             ByteBuffer chunk = heap.bytes.getChunk(blockOffset);
             int offset = PagedArray.toChunkOffset(chunk, blockOffset);
-            for (int element = first; element < end; element++) {
-                target[shift + element] = decodeElement(chunk, offset, descriptor, line, element);
-            }
+            for (int element = first; element < end; element++) { target[shift + element] = decodeElement(chunk, offset, descriptor, line, element); }
         }
+    }
+
+    /** Loads the cache line that describes the page of {@code index}, and returns a value that depends on it. */
+    int prefetchPage(int index) {
+        return (int) getDescriptor(index >> PAGE_SHIFT);
     }
 
     /** Returns true only if all elements of the page are equal. */
@@ -183,21 +186,51 @@ public final class PackedArray {
     }
 
     public void setInt(int index, int value) {
-        long descriptor = getDescriptor(index >> PAGE_SHIFT);
+        int page = index >> PAGE_SHIFT;
+        int element = index & (PAGE_LENGTH - 1);
+        long descriptor = getDescriptor(page);
         if (getWidth(descriptor) != PLAIN) {
-            if (getInt(index) == value) {
-                return;
+            synchronized (heap.getPageLock(page)) {
+                descriptor = getDescriptor(page);
+                if (getWidth(descriptor) != PLAIN) {
+                    if (trySetCode(page, descriptor, element, value)) {
+                        return;
+                    }
+                    descriptor = expandPage(page, descriptor);
+                }
             }
-            descriptor = expandPage(index >> PAGE_SHIFT);
         }
-        heap.bytes.setInt(PackedHeap.toOffset(getBlock(descriptor)) / Integer.BYTES + (index & (PAGE_LENGTH - 1)), value);
+        heap.bytes.setInt(PackedHeap.toOffset(getBlock(descriptor)) / Integer.BYTES + element, value);
     }
 
-    private synchronized long expandPage(int page) {
-        long packed = getDescriptor(page);
-        if (getWidth(packed) == PLAIN) {
-            return packed;
+    /** Returns false if the packed page has no code for {@code value}. A concurrent reader of another element sees its bits unchanged. */
+    private boolean trySetCode(int page, long descriptor, int element, int value) {
+        int width = getWidth(descriptor);
+        int firstExceptionCode = (1 << width) - getExceptionCount(descriptor);
+        long firstInt = PackedHeap.toOffset(getBlock(descriptor)) / Integer.BYTES;
+        int code = value - evaluateLine(directory.getLong(2L * page + 1), element);
+        if (code < 0 || code >= firstExceptionCode) {
+            long exceptionInt = firstInt + (long) width * PackedHeap.UNIT_BYTES / Integer.BYTES;
+            for (code = firstExceptionCode; code < 1 << width && heap.bytes.getInt(exceptionInt) != value; code++) {
+                exceptionInt++;
+            }
+            if (code == 1 << width) {
+                return false;
+            }
         }
+        int bit = element * width;
+        long bits = (long) code << (bit & 31);
+        long word = firstInt + (bit >>> 5);
+        for (long mask = ((1L << width) - 1) << (bit & 31); mask != 0; mask >>>= Integer.SIZE, bits >>>= Integer.SIZE, word++) {
+            int oldWord = heap.bytes.getInt(word);
+            if ((oldWord & (int) mask) != (int) bits) {
+                heap.bytes.setInt(word, (oldWord & ~(int) mask) | (int) bits);
+            }
+        }
+        return true;
+    }
+
+    private synchronized long expandPage(int page, long packed) {
         int[] values = new int[PAGE_LENGTH];
         decodePage(page, 0, PAGE_LENGTH, values, 0);
         long expanded = writePlainPage(values) | AWAITS_PACKING;

@@ -1,5 +1,7 @@
 package dev.slicerelay.store.memory;
 
+import java.util.stream.Stream;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ public final class PackedHeap {
     private static final int MAX_UNIT_COUNT = PackedArray.PAGE_LENGTH * Integer.BYTES / UNIT_BYTES;
     private static final int CHUNK_UNITS = PagedArray.CHUNK_BYTES / UNIT_BYTES;
     private static final int PAGES_PER_TASK = 256;
+private static final int PAGE_LOCK_COUNT = 256;
 
     /** Pages are packed in groups of at least this many, because that excludes the readers. */
     private static final int MIN_PACKED_PAGE_COUNT = 32;
@@ -25,6 +28,9 @@ public final class PackedHeap {
     final PagedArray bytes;
 
     private final Scalar usedUnits;
+
+    /** The writers of a packed page hold the lock of its number. */
+    private final Object[] pageLocks = Stream.generate(Object::new).limit(PAGE_LOCK_COUNT).toArray();
 
     /** By size, the first free block. Each free block starts with the next one. */
     private final Scalar[] freeBlocks = new Scalar[MAX_UNIT_COUNT + 1];
@@ -38,6 +44,10 @@ public final class PackedHeap {
         bytes = memory.createArray();
         usedUnits = memory.createScalar();
         Arrays.setAll(freeBlocks, _ -> memory.createScalar());
+    }
+
+    Object getPageLock(int page) {
+        return pageLocks[page % PAGE_LOCK_COUNT];
     }
 
     static long toOffset(int block) {

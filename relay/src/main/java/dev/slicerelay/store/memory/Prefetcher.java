@@ -10,6 +10,9 @@ public final class Prefetcher {
     public static final int GROUP_SIZE = 128;
 
     private final int[] ids = new int[GROUP_SIZE];
+    /** The compiler would remove loads whose values are not stored. */
+    private final int[] unusedValues = new int[GROUP_SIZE];
+
     private int idCount;
 
     /** Starts a chain at the elements of {@code firstIds} in [start, end). Negative ids are skipped. */
@@ -39,6 +42,10 @@ public final class Prefetcher {
     }
 
     private Prefetcher followInts(PackedArray array, int bias) {
+        // Decoding branches on the page's descriptor, so its cache misses overlap only in a loop of their own.
+        for (int index = 0; index < idCount; index++) {
+            unusedValues[index] = array.prefetchPage(Math.max(0, ids[index]));
+        }
         for (int index = 0; index < idCount; index++) {
             if (ids[index] >= 0) {
                 ids[index] = array.getInt(ids[index]) + bias;

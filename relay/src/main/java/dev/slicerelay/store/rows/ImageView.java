@@ -56,7 +56,17 @@ final class ImageView implements RowImages {
 
     @Override
     public byte[] readImage(long address) {
-        return getImage(log.readRecord(address));
+        PackedBlock block = findBlock(address);
+return block == null ? getImage(log.readRecord(address)) : block.readImage(block.getRank(Addresses.getGroupOffset(address)));
+    }
+
+    @Override
+    public @Nullable PackedBlock findBlock(long address) {
+        if (!Addresses.isInBlock(address)) {
+            return null;
+        }
+        PackedBlock block = log.readBlock(address);
+        return block.getFormat().getLayoutVersion() == getLayoutVersion(block.getFormat().getOwner()) ? block : null;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.slicerelay.store.rows;
 
+import dev.slicerelay.store.blocks.PackedBlock;
+import org.jspecify.annotations.Nullable;
+
 import dev.slicerelay.store.memory.Prefetcher;
 
 /**
@@ -14,6 +17,10 @@ public interface RowImages {
     long ABSENT = 0;
 
     byte[] readImage(long address);
+
+    /** Returns the block that has the version in this schema's layout, or null if only {@link #readImage} can read it. */
+    @Nullable
+    PackedBlock findBlock(long address);
 
     /** Returns the size of a version with its header, without reading its image, or 0 for a packed one, which has at most 1 KiB. */
     int getStoredBytes(long address);

@@ -191,7 +191,7 @@ class MovePlanPropertyTest {
                 int firstRow = keys.size();
                 // A resumed transfer reads the entries of a selection too.
                 office.applyChunk(
-                        group.gatherChunk(firstRow, maxBytes)
+                        group.gatherChunk(ledger.getSchema(), ledger.getImages(), firstRow, maxBytes)
                                 .filter(_ -> random.nextInt(8) > 0)
                                 .orElseGet(() -> encodeEntries(group, firstRow, maxBytes)),
                         keys);

@@ -37,7 +37,7 @@ class PackedBlockTest {
             BlockFormat format = BlockFormat.trainFormat(3, 5, 7, columns, sample);
             PackedBlockWriter writer = new PackedBlockWriter(format);
             for (int block = 0; block < 2; block++) {
-                checkBlock(writer, copyFormat(format), createImages(columns, new Random(valueSeed + block), 64), random);
+                checkBlock(writer, copyFormat(format), columns, createImages(columns, new Random(valueSeed + block), 64), random);
             }
         }
     }
@@ -67,7 +67,7 @@ class PackedBlockTest {
         return BlockFormat.readFrom(new ByteReader(output.toByteArray()));
     }
 
-    private static void checkBlock(PackedBlockWriter writer, BlockFormat format, List<byte[]> images, Random random) {
+    private static void checkBlock(PackedBlockWriter writer, BlockFormat format, List<Column> columns, List<byte[]> images, Random random) {
         long offsets = random.nextBoolean() ? -1 : random.nextLong() & random.nextLong();
         BitSet packedOffsets = new BitSet();
         BitSet.valueOf(new long[] {offsets}).stream().forEach(offset -> {
@@ -82,10 +82,12 @@ class PackedBlockTest {
         byte[] bytes = writer.finishBlock(9);
         PackedBlock block = new PackedBlock(Arrays.copyOf(bytes, bytes.length + PackedBlock.PADDING_BYTES), _ -> format);
 
-        assertThat(PackedBlock.readOwnerAndGroup(bytes)).isEqualTo((5L << 32) | 9);
+        PackedRow row = new PackedRow(columns);
+assertThat(PackedBlock.readOwnerAndGroup(bytes)).isEqualTo((5L << 32) | 9);
         packedOffsets.stream().forEach(offset -> {
             int rank = block.getRank(offset);
             assertThat(block.readImage(rank)).isEqualTo(images.get(offset));
+assertThat(RowWriter.encodeRow(row.wrap(block, rank))).isEqualTo(images.get(offset));
             assertThat(new long[] {block.getRowId(offset), block.getChangedHorizon(rank), block.getCreatedHorizon(rank)})
                     .containsExactly(9 * 64 + offset, 1000L * offset, offset % 3);
         });

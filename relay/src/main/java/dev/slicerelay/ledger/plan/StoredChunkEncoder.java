@@ -1,0 +1,115 @@
+package dev.slicerelay.ledger.plan;
+
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.RowColumns;
+import dev.slicerelay.protocol.RowStub;
+import dev.slicerelay.store.blocks.PackedBlock;
+import dev.slicerelay.store.blocks.PackedColumn;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.RowCursor;
+import dev.slicerelay.store.rows.RowImages;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Encodes one chunk of inserts or deletes from stored versions. It copies packed rows column by column, and builds no image of them. */
+final class StoredChunkEncoder {
+    private final Table table;
+    private final RowImages images;
+    private final RowCursor cursor;
+    private final long[] addresses;
+    private final RowColumns.Builder columns;
+    private final int[] ranks = new int[PackedBlock.MAX_ROW_COUNT];
+    private int rowCount;
+    private long remainingBytes;
+
+    private StoredChunkEncoder(Table table, RowImages images, long[] addresses, int maxBytes) {
+        this.table = table;
+        this.images = images;
+        this.addresses = addresses;
+        cursor = new RowCursor(images, table.columns());
+        columns = new RowColumns.Builder(table.columns(), addresses.length);
+        remainingBytes = maxBytes;
+    }
+
+    /**
+     * Encodes the first versions at {@code addresses}, until they reach about {@code maxBytes} or a row that is sent alone. Returns
+     * nothing if the first is such a row.
+     */
+    static Optional<Message.Chunk> encodeChunk(Table table, RowImages images, RowGroup group, long[] addresses, int maxBytes) {
+        // A buffer for all rows would be mostly unused if they are wide.
+        int maxRowCount = Math.min(addresses.length, Math.max(PackedBlock.MAX_ROW_COUNT, maxBytes / table.columns().size()));
+        StoredChunkEncoder encoder = new StoredChunkEncoder(table, images, Arrays.copyOf(addresses, maxRowCount), maxBytes);
+        encoder.gatherRows(maxBytes);
+        if (encoder.rowCount == 0) {
+            return Optional.empty();
+        }
+        RowColumns.Selection selection = new RowColumns.Selection(new RowColumns(encoder.columns), IntStream.range(0, encoder.rowCount).toArray());
+        return Optional.of(ChunkCodec.encodeSelections(table, group.table(), group.operation(), null, List.of(selection)));
+    }
+
+    private void gatherRows(int maxRowBytes) {
+        for (int prefetchedCount = 0; rowCount < addresses.length && remainingBytes > 0; ) {
+            if (rowCount >= prefetchedCount) {
+                prefetchedCount = Math.min(addresses.length, rowCount + Prefetcher.GROUP_SIZE);
+                images.prefetchImages(Arrays.copyOfRange(addresses, rowCount, prefetchedCount));
+            }
+            PackedBlock block = cursor.findBlock(addresses[rowCount]);
+            if (block != null) {
+                gatherBlockRows(block);
+                continue;
+            }
+            if (images.getStoredBytes(addresses[rowCount]) > maxRowBytes) {
+                return;
+            }
+            byte[] image = images.readImage(addresses[rowCount]);
+            if (RowStub.needsStub(table, image)) {
+                return;
+            }
+            columns.setImage(rowCount++, image);
+            remainingBytes -= image.length;
+        }
+    }
+
+    /** Adds the next rows that are all in {@code block}. Each counts with the size of its longest image. */
+    private void gatherBlockRows(PackedBlock block) {
+        int count = 0;
+        do {
+            ranks[count] = RowCursor.findRank(block, addresses[rowCount + count]);
+            remainingBytes -= block.getMaxImageLength();
+        } while (++count < Math.min(ranks.length, addresses.length - rowCount)
+                && remainingBytes > 0
+                && RowCursor.areInSameBlock(addresses[rowCount], addresses[rowCount + count]));
+        for (int index = 0; index < table.columns().size(); index++) {
+            PackedColumn column = block.getColumn(index);
+            if (table.columns().get(index).kind().isLong()) {
+                for (int item = 0; item < count; item++) {
+                    columns.setLong(index, rowCount + item, column.getLong(ranks[item]));
+                }
+            } else {
+                gatherByteStrings(column, index, count, count * block.getMaxImageLength() + PackedBlock.PADDING_BYTES);
+            }
+            for (int item = 0; column.hasNulls() && item < count; item++) {
+                if (column.isNull(ranks[item])) {
+                    columns.setNull(index, rowCount + item);
+                }
+            }
+        }
+        rowCount += count;
+    }
+
+    private void gatherByteStrings(PackedColumn column, int index, int count, int maxByteCount) {
+        ByteWriter strings = columns.getByteStrings();
+        int end = strings.allocateBytes(maxByteCount);
+        for (int item = 0; item < count; item++) {
+            int start = end;
+            end = column.isNull(ranks[item]) ? end : column.copyBytes(ranks[item], strings.getArray(), start);
+            columns.setByteString(index, rowCount + item, start, end - start);
+        }
+        strings.truncateBytes(end);
+    }
+}
