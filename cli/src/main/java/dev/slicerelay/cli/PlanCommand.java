@@ -3,6 +3,7 @@ package dev.slicerelay.cli;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.TableSampler;
 import dev.slicerelay.closure.RelaySize;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Definition;
@@ -53,10 +54,16 @@ final class PlanCommand extends SourceCommand {
             Definition proposed = new Installer(source).compileRules(rules).definition();
             result = new Result(
                     Planner.createPlan(source, rules, proposed, findInstalledDefinition(source), officeIds),
-                    RelaySize.estimateSize(proposed, TableSize.estimateSizes(source, proposed.schema())));
+                    estimateRelaySize(source, proposed));
         }
         printResult(result, formatPlan(result.plan(), result.relaySize()));
         return ExitCode.OK;
+    }
+
+    private static RelaySize estimateRelaySize(Source source, Definition definition) throws SQLException {
+        List<TableSize> sizes = TableSize.estimateSizes(source, definition.schema());
+        return RelaySize.estimateSize(
+                definition, sizes, TableSampler.sampleTables(source, definition.schema(), sizes)::get);
     }
 
     private static @Nullable Definition findInstalledDefinition(Source source) throws SQLException {

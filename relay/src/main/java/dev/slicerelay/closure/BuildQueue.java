@@ -1,9 +1,7 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.StoreResources;
-import java.util.concurrent.locks.ReentrantLock;
-
 import dev.slicerelay.model.RowReader;
+import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.sets.WorkerPool;
 import java.util.ArrayDeque;
@@ -13,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,8 +30,8 @@ final class BuildQueue {
 
     /** Queues the unbuilt nodes of {@code tables} and of {@code stages}, which are in topological order. */
     BuildQueue(Collection<TableGraph> tables, List<Stage> stages, StoreResources resources) {
-this.resources = resources;
-workers = resources.getWorkers();
+        this.resources = resources;
+        workers = resources.getWorkers();
         tables.forEach(table -> addPasses(table.domains.stream()));
         for (TableGraph table : tables) {
             Map<Integer, List<GraphNode>> nodesByProgress = Stream.<GraphNode>concat(
@@ -70,7 +69,8 @@ workers = resources.getWorkers();
         for (long cost = 0; cost < maxCost && !passes.isEmpty(); ) {
             long rowCost = getRowCost(passes.getFirst().getFirst());
             ranges.add(takeRange(Math.ceilDiv(maxCost - cost, rowCost)));
-            long rangeCost = rowCost * (ranges.getLast().toRow() - ranges.getLast().fromRow());
+            long rangeCost =
+                    rowCost * (ranges.getLast().toRow() - ranges.getLast().fromRow());
             cost += rangeCost;
             completedCost += rangeCost;
         }
@@ -82,7 +82,8 @@ workers = resources.getWorkers();
      * they do not split a node that is faster to build at once.
      */
     void buildAllNodes() {
-        long totalRowCount = passes.stream().mapToLong(pass -> pass.getFirst().getRowLimit()).sum();
+        long totalRowCount =
+                passes.stream().mapToLong(pass -> pass.getFirst().getRowLimit()).sum();
         int stepRowCount = Math.clamp(totalRowCount / 128, MIN_ROWS_PER_STEP, MAX_ROWS_PER_STEP);
         while (!passes.isEmpty()) {
             List<Range> ranges = new ArrayList<>();
@@ -100,8 +101,8 @@ workers = resources.getWorkers();
         List<Runnable> domainTasks = new ArrayList<>();
         BulkLinker linker = new BulkLinker();
         List<Runnable> setTasks = new ArrayList<>();
-for (Range range : ranges) {
-switch (range.nodes().getFirst()) {
+        for (Range range : ranges) {
+            switch (range.nodes().getFirst()) {
                 case UniqueKeyDomain domain -> domainTasks.add(() -> indexValues(domain, range));
                 case Edge edge -> linker.addRange(edge.table, range);
                 case RuleMask mask -> linker.addRange(mask.table, range);
@@ -112,7 +113,7 @@ switch (range.nodes().getFirst()) {
         ParallelTasks.runTasks(domainTasks.size(), task -> domainTasks.get(task).run());
         linker.linkRanges(writeLock);
         setTasks.forEach(Runnable::run);
-resources.packArrays(writeLock);
+        resources.packArrays(writeLock);
     }
 
     private Range takeRange(long maxRowCount) {

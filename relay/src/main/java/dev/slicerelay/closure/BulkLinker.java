@@ -1,15 +1,13 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.rows.RowCursor;
-
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
-import dev.slicerelay.model.RowReader;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.RowCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;

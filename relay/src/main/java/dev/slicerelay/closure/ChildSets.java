@@ -1,12 +1,11 @@
 package dev.slicerelay.closure;
 
-import java.util.function.IntPredicate;
-
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.sets.MultisetHeap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * For each value of a referenced key, the multiset of its children's sets along some flows into one layer. Empty sets count
@@ -20,12 +19,12 @@ final class ChildSets extends GraphNode {
 
     private final IntPredicate useMarker;
 
-ChildSets(Region region, KeyDomain domain) {
+    ChildSets(Region region, KeyDomain domain) {
         super(region);
         this.domain = domain;
         handles = region.getMemory().createArray();
         useMarker = value -> handles.getInt(value) != 0;
-heap = new MultisetHeap(region.getMemory());
+        heap = new MultisetHeap(region.getMemory());
         domain.index().addUseMarker(useMarker);
     }
 

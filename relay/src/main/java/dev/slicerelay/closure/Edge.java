@@ -1,7 +1,5 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.memory.PackedArray;
-
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.ForeignKey;
@@ -11,14 +9,13 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.ChildLists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,8 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.memory.PackedArray;
-
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.StoreResources;
-import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;

@@ -8,7 +8,6 @@ import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
-import dev.slicerelay.rules.TableSize;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,12 +15,18 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Estimates the memory of a store from its {@link GraphPlan} and its row counts. The arrays are counted exactly. For office
+ * Estimates the memory of a store from its {@link GraphPlan} and its {@link TableProfile}s. For office
  * sets, it assumes that references are spread evenly and that the children of a row belong to different offices.
  */
 final class MemoryEstimator {
-    private static final double INDEX_BYTES_PER_ROW = 18.5;
-    private static final double LIST_BYTES_PER_CHILD = 4.5;
+    /** The locations and horizons of packed rows, and the addresses of the usual share of changed ones. */
+    private static final double LOCATION_BYTES_PER_ROW = 1.5;
+
+    private static final double HASH_BYTES_PER_ROW = 10;
+
+    /** An unpacked address, a hash, and the links between the value and its row. */
+    private static final double DOMAIN_BYTES_PER_ROW = 24;
+
     private static final double SET_HEADER_BYTES = 8;
 
     /** A large multiset has a counter of about one byte for each office. */
@@ -29,41 +34,56 @@ final class MemoryEstimator {
 
     private final Schema schema;
     private final GraphPlan plan;
-    private final List<TableSize> sizes;
+    private final List<TableProfile> profiles;
     private final double officeCount;
     private final Map<LayerKey, Double> meanOfficeCounts = new HashMap<>();
     private final Set<Integer> edges = new HashSet<>();
     private double byteCount;
 
-    MemoryEstimator(Definition definition, List<TableSize> sizes) {
-        this.sizes = sizes;
+    MemoryEstimator(Definition definition, List<TableProfile> profiles) {
+        this.profiles = profiles;
         schema = definition.schema();
         plan = new GraphPlan(definition);
         officeCount = getRowCount(definition.officesTable());
     }
 
     long estimateBytes() {
-        byteCount = INDEX_BYTES_PER_ROW
-                * sizes.stream().mapToLong(TableSize::rowCount).sum();
+        for (int table = 0; table < profiles.size(); table++) {
+            TableProfile profile = profiles.get(table);
+            byteCount += getRowCount(table)
+                    * (LOCATION_BYTES_PER_ROW
+                            + (profile.hasIntegerKey()
+                                    ? profile.estimateIdBytes(
+                                            schema.getTable(table).keyColumns(), getRowCount(table))
+                                    : HASH_BYTES_PER_ROW));
+        }
         plan.listStages().forEach(stage -> stage.forEach(this::addLayer));
         Set<List<Object>> domains = new HashSet<>();
         for (int edge : edges) {
             ForeignKey key = schema.foreignKeys().get(edge);
-            byteCount += Integer.BYTES * getRowCount(key.childTable());
+            double edgeBytes = estimateEdgeBytes(edge);
+            byteCount += edgeBytes * getRowCount(key.childTable());
             if (plan.needsChildLists(edge)) {
-                byteCount += LIST_BYTES_PER_CHILD * getRowCount(key.childTable())
-                        + Integer.BYTES * getRowCount(key.parentTable());
+                // Siblings are about as far apart as the parents of neighbors.
+                byteCount += Math.min(Integer.BYTES, 1.5 * edgeBytes)
+                        * (getRowCount(key.childTable()) + getRowCount(key.parentTable()));
             }
             if (!ReferenceKey.forForeignKey(schema, key).isParentKey()
                     && domains.add(List.of(key.parentTable(), Set.copyOf(key.parentColumns())))) {
-                byteCount += (INDEX_BYTES_PER_ROW + LIST_BYTES_PER_CHILD + 2 * Integer.BYTES)
-                        * getRowCount(key.parentTable());
+                byteCount += DOMAIN_BYTES_PER_ROW * getRowCount(key.parentTable());
             }
         }
         return (long) byteCount;
     }
 
+    private double estimateEdgeBytes(int edge) {
+        ForeignKey key = schema.foreignKeys().get(edge);
+        return profiles.get(key.childTable()).estimateIdBytes(key.childColumns(), getRowCount(key.parentTable()));
+    }
+
     private void addLayer(LayerKey layer) {
+        double setBytes = layer.isSlice() ? Integer.BYTES : 0;
+        double singletonBytes = TableProfile.computeUnorderedBytes(officeCount);
         double inheritedCount = layer.isSlice() ? getMeanOfficeCount(new LayerKey(layer.table(), false)) : 0;
         Map<Integer, LayerKey> childrenByKey = new HashMap<>();
         if (layer.isSlice()) {
@@ -72,18 +92,26 @@ final class MemoryEstimator {
             return;
         }
         for (Rule rule : layer.isSlice() ? List.<Rule>of() : plan.listRules(layer.table())) {
-            byteCount += RuleMask.isConstant(rule) ? 0 : Integer.BYTES * getRowCount(layer.table());
+            byteCount += RuleMask.isConstant(rule) ? 0 : singletonBytes * getRowCount(layer.table());
             switch (rule.selector()) {
-                case Rule.AllOffices _, Rule.OfficeColumn _ -> inheritedCount = Math.max(inheritedCount, 1);
+                case Rule.AllOffices _, Rule.OfficeColumn _ -> {
+                    inheritedCount = Math.max(inheritedCount, 1);
+                    setBytes = Math.max(setBytes, singletonBytes);
+                }
                 case Rule.ParentOf(int key) -> childrenByKey.put(key, requireNonNull(plan.findSource(rule)));
                 case Rule.ChildOf(int key) -> {
                     edges.add(key);
-                    inheritedCount =
-                            Math.max(inheritedCount, getMeanOfficeCount(requireNonNull(plan.findSource(rule))));
+                    double parentCount = getMeanOfficeCount(requireNonNull(plan.findSource(rule)));
+                    inheritedCount = Math.max(inheritedCount, parentCount);
+                    // The pages whose rows have one parent take no memory.
+                    setBytes = Math.max(
+                            setBytes,
+                            Math.min(1, 2 * estimateEdgeBytes(key))
+                                    * (parentCount > 1 ? Integer.BYTES : singletonBytes));
                 }
             }
         }
-        byteCount += (childrenByKey.isEmpty() ? 1 : 2) * Integer.BYTES * getRowCount(layer.table());
+        byteCount += (childrenByKey.isEmpty() ? setBytes : 2 * Integer.BYTES) * getRowCount(layer.table());
         meanOfficeCounts.put(layer, Math.max(inheritedCount, addUnions(layer.table(), childrenByKey)));
     }
 
@@ -113,6 +141,6 @@ final class MemoryEstimator {
     }
 
     private double getRowCount(int table) {
-        return (double) sizes.get(table).rowCount();
+        return profiles.get(table).getRowCount();
     }
 }

@@ -78,7 +78,8 @@ final class MultisetLoader {
             for (Flow.ToParent flow : flows) {
                 flow.edge()
                         .scanChildren(
-                                flow.source(), (int) ((long) valueLimit * task / taskCount),
+                                flow.source(),
+                                (int) ((long) valueLimit * task / taskCount),
                                 (int) (valueLimit * (task + 1L) / taskCount),
                                 consumer);
             }

@@ -1,14 +1,12 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.memory.PackedArray;
-
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.condition.TimeBound;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.Scalar;
 import dev.slicerelay.store.sets.OfficeSets;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.StoreThreading;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
@@ -13,6 +11,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.StoreResources;
+import dev.slicerelay.store.StoreThreading;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;
@@ -110,7 +109,8 @@ public final class SliceStore implements Slices, AutoCloseable {
         return open(directory, definition, StoreThreading.createSingleThreaded());
     }
 
-    public static Optional<SliceStore> open(Path directory, Definition definition, StoreThreading threading) throws ConfigurationException {
+    public static Optional<SliceStore> open(Path directory, Definition definition, StoreThreading threading)
+            throws ConfigurationException {
         StoreResources resources = new StoreResources(directory, threading);
         Optional<SliceStore> sliceStore = Optional.empty();
         try {
@@ -443,6 +443,11 @@ public final class SliceStore implements Slices, AutoCloseable {
     /** Returns the allocated off-heap memory, which excludes the page cache of the image log. Thread-safe. */
     public long getMemoryBytes() {
         return resources.getAllocatedBytes();
+    }
+
+    /** Returns the size of the current row versions on disk. It is thread-safe, and approximate while the writer is not excluded. */
+    public long getLiveImageBytes() {
+        return resources.getLiveImageBytes();
     }
 
     @Override

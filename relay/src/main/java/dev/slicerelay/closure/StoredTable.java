@@ -1,30 +1,25 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.memory.BlockHeap;
-import dev.slicerelay.store.sets.SetStore;
-import java.util.function.IntPredicate;
-
-import dev.slicerelay.store.memory.PackedArray;
-
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.model.RowReader;
-import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.StoreResources;
+import dev.slicerelay.store.memory.BlockHeap;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
 import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SetStore;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +97,7 @@ final class StoredTable {
             loadCopies(partition, images);
             return;
         }
-int firstRow = index.loadRows(images);
+        int firstRow = index.loadRows(images);
         if (partition != 0) {
             synchronized (partitions) {
                 IntStream.range(firstRow, firstRow + images.size()).forEach(row -> setPartition(row, partition));
@@ -282,7 +277,9 @@ int firstRow = index.loadRows(images);
         IntPredicate filter = set -> resources.getSets().containsOffice(set, slot);
         int firstRow = fromRow;
         while (firstRow < rowLimit) {
-            int block = changedAfter < 0 ? firstRow >> BLOCK_SHIFT : blockHorizons.findLongAbove(firstRow >> BLOCK_SHIFT, endBlock, changedAfter);
+            int block = changedAfter < 0
+                    ? firstRow >> BLOCK_SHIFT
+                    : blockHorizons.findLongAbove(firstRow >> BLOCK_SHIFT, endBlock, changedAfter);
             if (block == endBlock) {
                 return;
             }
@@ -291,7 +288,8 @@ int firstRow = index.loadRows(images);
             int rowCount = Math.min(rowLimit - 1, firstRow | (PackedArray.PAGE_LENGTH - 1)) + 1 - firstRow;
             if (sliceSets.isConstantPage(page)
                     ? filter.test(sliceSets.getInt(firstRow))
-                    : sliceSets.mayContainValue(page, SetStore.getSingleton(slot), OfficeSets.ALL, BlockHeap.RESERVED_ID_COUNT)) {
+                    : sliceSets.mayContainValue(
+                            page, SetStore.getSingleton(slot), OfficeSets.ALL, BlockHeap.RESERVED_ID_COUNT)) {
                 scanRun(firstRow, rowCount, changedAfter, filter, sets, consumer);
             }
             firstRow += rowCount;
@@ -299,7 +297,13 @@ int firstRow = index.loadRows(images);
     }
 
     /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
-    private void scanRun(int firstRow, int rowCount, long changedAfter, IntPredicate filter, int[] sets, Slices.RowConsumer consumer) {
+    private void scanRun(
+            int firstRow,
+            int rowCount,
+            long changedAfter,
+            IntPredicate filter,
+            int[] sets,
+            Slices.RowConsumer consumer) {
         sliceSets.copyInts(firstRow, rowCount, sets);
         for (int offset = 0; changedAfter >= 0 && offset < rowCount; ) {
             int end = Math.min(rowCount, ((firstRow + offset) | ((1 << BLOCK_SHIFT) - 1)) - firstRow + 1);

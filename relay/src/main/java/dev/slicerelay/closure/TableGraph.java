@@ -1,7 +1,5 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.rows.RowCursor;
-
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +13,7 @@ import dev.slicerelay.store.Region;
 import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
+import dev.slicerelay.store.rows.RowCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,12 +1,10 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.memory.PackedArray;
-
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.Row;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.ChildLists;
 import dev.slicerelay.store.rows.KeyIndex;

@@ -80,11 +80,11 @@ final class CapacityMonitor implements AutoCloseable {
     }
 
     private RelaySize estimateSize(Definition definition) throws SQLException {
-        List<TableSize> sizes = TableSize.estimateSizes(source, definition.schema());
+
         Replica.LoadedStore store = replica.getLoadedStore();
         return store != null && store.sliceStore().getDefinition().id() == definition.id()
-                ? RelaySize.forStore(store.sliceStore().getMemoryBytes(), sizes)
-                : RelaySize.estimateSize(definition, sizes);
+                ? RelaySize.measureStore(store.sliceStore())
+                : RelaySize.estimateSize(definition, TableSize.estimateSizes(source, definition.schema()));
     }
 
     private void reportSize(RelaySize size) {

@@ -1,7 +1,5 @@
 package dev.slicerelay.replica;
 
-import dev.slicerelay.store.StoreThreading;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
@@ -19,6 +17,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.store.StoreThreading;
 import dev.slicerelay.store.memory.Checkpointer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +57,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private final DeliveryHub hub;
     private final LedgerOptions options;
     private final Duration checkpointInterval;
-private final StoreThreading threading;
+    private final StoreThreading threading;
     private final LongAdder changeCount = new LongAdder();
     private final LongAdder loadedRowCount = new LongAdder();
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
@@ -85,7 +84,7 @@ private final StoreThreading threading;
         this.hub = hub;
         this.options = options;
         this.checkpointInterval = checkpointInterval;
-threading = new StoreThreading(options.fileExecutor(), lock.writeLock());
+        threading = new StoreThreading(options.fileExecutor(), lock.writeLock());
     }
 
     /** Sets the receiver of each position from which a restart can continue. It is called on the capture thread. */

@@ -1,7 +1,6 @@
 package dev.slicerelay.store;
 
 import dev.slicerelay.store.memory.PackedHeap;
-
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Scalar;
 import dev.slicerelay.store.rows.KeyIndex;
@@ -28,8 +27,8 @@ public final class Region {
     final Scalar releasedCount;
 
     Region(int id, Kind kind, String name, PackedHeap heap) {
-memory = new PagedMemory(heap);
-releasedCount = memory.createScalar();
+        memory = new PagedMemory(heap);
+        releasedCount = memory.createScalar();
         this.id = id;
         this.kind = kind;
         this.name = name;

@@ -1,15 +1,11 @@
 package dev.slicerelay.store;
 
-import dev.slicerelay.store.memory.PackedArray;
-import dev.slicerelay.store.memory.PackedHeap;
-
-import java.util.Collections;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PackedArray;
+import dev.slicerelay.store.memory.PackedHeap;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Scalar;
 import dev.slicerelay.store.rows.KeyIndex;
@@ -17,6 +13,7 @@ import dev.slicerelay.store.sets.SetStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +45,7 @@ public final class RegionDirectory {
     private final Int2ObjectOpenHashMap<KeyIndex> indexes = new Int2ObjectOpenHashMap<>();
     private final Function<Region, KeyIndex> indexFactory;
     private final SetStore sets;
-private final PackedHeap heap;
+    private final PackedHeap heap;
     private final Scalar idLimit;
 
     /** The search for the keys that only a discarded region referenced goes down the region ids, and up each index. */
@@ -57,7 +54,7 @@ private final PackedHeap heap;
     private final Scalar searchedKeyCount;
 
     RegionDirectory(PagedMemory memory, PackedHeap heap, SetStore sets, Function<Region, KeyIndex> indexFactory) {
-this.heap = heap;
+        this.heap = heap;
         this.sets = sets;
         this.indexFactory = indexFactory;
         idLimit = memory.createScalar();
@@ -139,8 +136,13 @@ this.heap = heap;
         int cost = index == null ? 1 : ELEMENTS_PER_ID;
         long start = region.releasedCount.get();
         long end = Math.min(limit, start + ELEMENTS_PER_STEP / cost);
-        if (index != null) { index.discardIds((int) start, (int) end); } else {
-for (long element = start; element < end; element++) { sets.releaseSet(elements.getInt((int) element)); } }
+        if (index != null) {
+            index.discardIds((int) start, (int) end);
+        } else {
+            for (long element = start; element < end; element++) {
+                sets.releaseSet(elements.getInt((int) element));
+            }
+        }
         region.releasedCount.set(end);
         if (end == limit) {
             indexes.remove(region.getId());
@@ -167,7 +169,7 @@ for (long element = start; element < end; element++) { sets.releaseSet(elements.
         for (Region region : releasedRegions) {
             regions.remove(region.getId());
             region.getMemory().freePackedPages();
-region.getMemory().close();
+            region.getMemory().close();
         }
         releasedRegions.clear();
     }
@@ -192,8 +194,8 @@ region.getMemory().close();
 
     void readState(ByteReader input) {
         for (int remaining = input.readLength(); remaining > 0; remaining--) {
-            Region region = addRegion(
-                    new Region((int) input.readVarint(), Region.Kind.valueOf(input.readString()), input.readString(), heap));
+            Region region = addRegion(new Region(
+                    (int) input.readVarint(), Region.Kind.valueOf(input.readString()), input.readString(), heap));
             if (input.readBoolean()) {
                 regionsByName.put(region.name, region);
             } else {

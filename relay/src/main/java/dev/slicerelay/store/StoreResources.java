@@ -1,15 +1,12 @@
 package dev.slicerelay.store;
 
-import dev.slicerelay.store.memory.PackedHeap;
-
-import java.util.concurrent.locks.Lock;
-
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.store.memory.Checkpointer;
+import dev.slicerelay.store.memory.PackedHeap;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.RetirementQueue;
 import dev.slicerelay.store.memory.Scalar;
@@ -30,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,11 +43,11 @@ public final class StoreResources implements AutoCloseable {
     private static final int MAX_PACKED_PAGES_PER_STEP = 1 << 13;
 
     private final Path directory;
-private final Lock writeLock;
+    private final Lock writeLock;
 
     private final PagedMemory memory = new PagedMemory();
     private final PackedHeap packedHeap = new PackedHeap(memory);
-private final SetStore sets = new SetStore(memory);
+    private final SetStore sets = new SetStore(memory);
     private final WorkerPool workers = new WorkerPool(sets);
     private final RetirementQueue retiredIds = new RetirementQueue(memory);
     private final Scalar storeId = memory.createScalar();
@@ -63,7 +61,7 @@ private final SetStore sets = new SetStore(memory);
 
     /** Creates an empty store without touching {@code directory}. {@link #initialize} or {@link #restore} follows. */
     public StoreResources(Path directory, StoreThreading threading) {
-writeLock = threading.writeLock();
+        writeLock = threading.writeLock();
         this.directory = directory;
         log = new ImageLog(directory);
         compactor = new LogCompactor(log, regions.getIndexes(), threading.compactionExecutor());
@@ -133,8 +131,8 @@ writeLock = threading.writeLock();
     /** Starts a checkpoint of the committed state. No batch and no other checkpoint may be in progress. */
     public CompletableFuture<Position> startCheckpoint(byte[] ownerState) {
         workers.flushAllocators();
-packedHeap.freeRetiredBlocks();
-regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
+        packedHeap.freeRetiredBlocks();
+        regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
         log.flushBuffer();
         ByteWriter state = new ByteWriter();
         state.writeBytes(ownerState);
@@ -191,9 +189,8 @@ regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
         }
         newlyRetiredIdCount = 0;
 
-        
         log.flushBuffer();
-        
+
         checkpointer.compactCopies();
         position = newPosition;
     }
@@ -207,13 +204,13 @@ regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
             regions.freeReleasedRegions();
         }
         sets.reclaimSets();
-packedHeap.packPages(MAX_PACKED_PAGES_PER_STEP, writeLock);
-// The next commit reads these keys while the readers are excluded.
-retiredIds.peekItems(graphHorizon, MIN_RECLAIMED_IDS, this::prefetchKey);
+        packedHeap.packPages(MAX_PACKED_PAGES_PER_STEP, writeLock);
+        // The next commit reads these keys while the readers are excluded.
+        retiredIds.peekItems(graphHorizon, MIN_RECLAIMED_IDS, this::prefetchKey);
 
         log.flushBuffer();
-compactor.runStep(position.horizon(), writeLock);
-compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
+        compactor.runStep(position.horizon(), writeLock);
+        compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
     }
 
     public Position getPosition() {
@@ -231,6 +228,10 @@ compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
     /** Returns the allocated off-heap memory. Thread-safe. */
     public long getAllocatedBytes() {
         return memory.getAllocatedBytes() + regions.getAllocatedBytes();
+    }
+
+    public long getLiveImageBytes() {
+        return log.computeLiveBytes();
     }
 
     /** Returns the images in the tables' current layouts. */
@@ -254,8 +255,8 @@ compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
     @Override
     public void close() {
         compactor.close();
-regions.getIndexes().values().forEach(KeyIndex::closeLoader);
-checkpointer.close();
+        regions.getIndexes().values().forEach(KeyIndex::closeLoader);
+        checkpointer.close();
         regions.listMemories().forEach(PagedMemory::close);
         try (memory) {
             log.close();

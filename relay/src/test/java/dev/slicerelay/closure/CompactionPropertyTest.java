@@ -1,5 +1,10 @@
 package dev.slicerelay.closure;
 
+import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
@@ -32,11 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
 
 /** Compaction jobs run at any time between the batches, or beside them, and the store may be killed at any time. */
 class CompactionPropertyTest {
@@ -80,7 +80,8 @@ class CompactionPropertyTest {
                 store.close();
                 rows = savedRows;
                 pinnedVersions.clear();
-                store = SliceStore.open(directory, createDefinition(), threading).orElseThrow();
+                store = SliceStore.open(directory, createDefinition(), threading)
+                        .orElseThrow();
                 checkRows(store);
             }
         } finally {
@@ -93,15 +94,18 @@ class CompactionPropertyTest {
         try (SliceStore store = SliceStore.create(directory, createDefinition())) {
             commitNext(store);
             for (int round = 0; round < 100; round++) {
-                IntStream.range(0, KEY_COUNT).forEach(key -> upsertRow(store, key, "a note that every row has " + random.nextInt(100)));
+                IntStream.range(0, KEY_COUNT)
+                        .forEach(key -> upsertRow(store, key, "a note that every row has " + random.nextInt(100)));
                 commitNext(store);
                 for (int step = 0; step < 6; step++) {
-                    store.releaseHorizons(store.getPosition().horizon(), store.getPosition().horizon());
+                    store.releaseHorizons(
+                            store.getPosition().horizon(), store.getPosition().horizon());
                 }
             }
             checkRows(store);
 
-            assertThat(IntStream.range(0, KEY_COUNT).filter(row -> store.getImages().getStoredBytes(store.getAddress(0, row)) > 0))
+            assertThat(IntStream.range(0, KEY_COUNT)
+                            .filter(row -> store.getImages().getStoredBytes(store.getAddress(0, row)) > 0))
                     .as("the rows outside blocks")
                     .hasSizeLessThan(64);
             try (Stream<Path> files = Files.list(directory)) {
@@ -143,10 +147,15 @@ class CompactionPropertyTest {
 
     private SliceStore loadStore(StoreThreading threading) {
         SliceStore store = SliceStore.create(directory, createDefinition(), threading);
-        IntStream.range(0, KEY_COUNT / 2).forEach(key -> rows.put(key, new Version(createImage(key, createNote()), 0, 0)));
+        IntStream.range(0, KEY_COUNT / 2)
+                .forEach(key -> rows.put(key, new Version(createImage(key, createNote()), 0, 0)));
         IntStream.range(0, KEY_COUNT / 200)
                 .parallel()
-                .forEach(part -> store.loadRows(0, IntStream.range(100 * part, 100 * (part + 1)).mapToObj(key -> requireNonNull(rows.get(key)).image()).toList()));
+                .forEach(part -> store.loadRows(
+                        0,
+                        IntStream.range(100 * part, 100 * (part + 1))
+                                .mapToObj(key -> requireNonNull(rows.get(key)).image())
+                                .toList()));
         commitNext(store);
         return store;
     }
@@ -156,12 +165,21 @@ class CompactionPropertyTest {
             int firstKey = random.nextInt(KEY_COUNT);
             int spread = random.nextBoolean() ? 400 : KEY_COUNT;
             int deletedPercent = new int[] {0, 20, 100}[random.nextInt(3)];
-            random.ints(random.nextInt(800), 0, spread).distinct().forEach(offset -> writeRow(store, (firstKey + offset) % KEY_COUNT, deletedPercent));
+            random.ints(random.nextInt(800), 0, spread)
+                    .distinct()
+                    .forEach(offset -> writeRow(store, (firstKey + offset) % KEY_COUNT, deletedPercent));
             commitNext(store);
             long releasedHorizon = store.getPosition().horizon() - 3;
             pinnedVersions.removeIf(pinned -> pinned.horizon() < releasedHorizon);
-            random.ints(40, 0, KEY_COUNT).filter(rows::containsKey).boxed().toList().forEach(key -> pinnedVersions.add(new PinnedVersion(
-                    store.getPosition().horizon(), store.getImages(), findAddress(store, key), requireNonNull(rows.get(key)))));
+            random.ints(40, 0, KEY_COUNT)
+                    .filter(rows::containsKey)
+                    .boxed()
+                    .toList()
+                    .forEach(key -> pinnedVersions.add(new PinnedVersion(
+                            store.getPosition().horizon(),
+                            store.getImages(),
+                            findAddress(store, key),
+                            requireNonNull(rows.get(key)))));
             store.releaseHorizons(releasedHorizon, releasedHorizon);
             while (!queuedJobs.isEmpty() && random.nextInt(3) > 0) {
                 queuedJobs.remove().run();
@@ -185,27 +203,33 @@ class CompactionPropertyTest {
     }
 
     private String createNote() {
-        return "note " + random.nextLong() + "x".repeat(random.nextInt(50) == 0 ? random.nextInt(900, 1100) : random.nextInt(20));
+        return "note " + random.nextLong()
+                + "x".repeat(random.nextInt(50) == 0 ? random.nextInt(900, 1100) : random.nextInt(20));
     }
 
     private void upsertRow(SliceStore store, int key, String note) {
         long horizon = store.getPosition().horizon() + 1;
         byte[] image = createImage(key, note);
         store.upsertRow(0, image);
-        rows.merge(key, new Version(image, horizon, horizon), (stored, _) -> Arrays.equals(stored.image(), image)
-                ? stored
-                : new Version(image, horizon, stored.createdHorizon()));
+        rows.merge(
+                key,
+                new Version(image, horizon, horizon),
+                (stored, _) -> Arrays.equals(stored.image(), image)
+                        ? stored
+                        : new Version(image, horizon, stored.createdHorizon()));
     }
 
     /** The initial value makes some packed rows too large for a block. */
     private void addColumn(SliceStore store, int round) {
         Table previous = table;
         Column column = new Column(3 + round, "c" + round, ValueKind.TEXT, 0, "text", false, "initial".repeat(round));
-        table = createTable(Stream.concat(table.columns().stream(), Stream.of(column)).toList());
+        table = createTable(
+                Stream.concat(table.columns().stream(), Stream.of(column)).toList());
         store.changeDefinition(createDefinition());
         commitNext(store);
         UnaryOperator<byte[]> converter = TableDiff.between(previous, table).createConverter();
-        rows.replaceAll((_, version) -> new Version(converter.apply(version.image()), version.changedHorizon(), version.createdHorizon()));
+        rows.replaceAll((_, version) ->
+                new Version(converter.apply(version.image()), version.changedHorizon(), version.createdHorizon()));
     }
 
     private void checkRows(SliceStore store) {
@@ -259,6 +283,10 @@ class CompactionPropertyTest {
     private Definition createDefinition() {
         Table offices = new Table(2, "public", "branch", List.of(KEY), List.of(0), List.of(), List.of());
         return new Definition(
-                table.columns().size(), new Schema(0, List.of(table, offices), List.of()), 1, false, List.of(new Rule(0, new Rule.AllOffices(), null, 1)));
+                table.columns().size(),
+                new Schema(0, List.of(table, offices), List.of()),
+                1,
+                false,
+                List.of(new Rule(0, new Rule.AllOffices(), null, 1)));
     }
 }

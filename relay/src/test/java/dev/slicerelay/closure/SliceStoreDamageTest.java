@@ -134,9 +134,13 @@ class SliceStoreDamageTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void damageThatAReaderFindsStopsTheWriter(boolean isTruncation) throws IOException {
+        long address;
+        // The look-up leaves an undamaged copy of the row in this store's cache.
         try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
             RowKey key = database.copyRows().keySet().iterator().next();
-            long address = sliceStore.getAddress(key.table(), sliceStore.findRow(key.table(), key.getKey()));
+            address = sliceStore.getAddress(key.table(), sliceStore.findRow(key.table(), key.getKey()));
+        }
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
             Path file = directory.resolve("images-" + (address >>> 32));
             Files.write(file, new byte[isTruncation ? 0 : (int) Files.size(file)]);
             assertThatThrownBy(() -> sliceStore.getImages().readImage(address))
@@ -173,8 +177,10 @@ class SliceStoreDamageTest {
     void failedImageWriteStopsTheWriterAndKeepsTheCheckpoint() throws IOException {
         Map<RowKey, byte[]> savedRows = database.copyRows();
         try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
-            long segmentCount = listFiles().stream().filter(file -> file.toString().contains("images-")).count();
-Files.createDirectory(directory.resolve("images-" + (segmentCount + 1)));
+            long segmentCount = listFiles().stream()
+                    .filter(file -> file.toString().contains("images-"))
+                    .count();
+            Files.createDirectory(directory.resolve("images-" + (segmentCount + 1)));
             assertThatThrownBy(() -> runTransaction(sliceStore)).isInstanceOf(UncheckedIOException.class);
             assertThatThrownBy(() -> sliceStore.getRowLimit(0)).isInstanceOf(IllegalStateException.class);
             assertThatThrownBy(() -> sliceStore.startCheckpoint().join()).isInstanceOf(IllegalStateException.class);

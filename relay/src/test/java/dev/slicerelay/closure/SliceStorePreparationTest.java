@@ -6,6 +6,7 @@ import static dev.slicerelay.closure.SyntheticFinvale.encodeRow;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.capture.TableSampler;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,34 @@ class SliceStorePreparationTest {
     Path directory;
 
     @Test
+    void memoryAndImagesAreEstimatedFromSamples() {
+        SyntheticFinvale data = new SyntheticFinvale(4_000_000, 300);
+        List<TableProfile> profiles = Stream.of(Entity.values())
+                .map(entity -> new TableProfile(
+                        FINVALE.schema().getTable(entity.ordinal()),
+                        new TableSize(data.getRowCount(entity), 40 * data.getRowCount(entity)),
+                        LongStream.range(0, data.getRowCount(entity) < 10_000 ? 0 : 12)
+                                .map(run -> run * data.getRowCount(entity) / 12)
+                                .mapToObj(firstId -> LongStream.range(firstId, firstId + TableSampler.RUN_ROW_COUNT)
+                                        .mapToObj(id -> data.createRow(entity, id, 0))
+                                        .toList())
+                                .toList()))
+                .toList();
+        try (SliceStore sliceStore = SliceStore.create(directory, FINVALE)) {
+            data.loadInto(sliceStore);
+            commitNext(sliceStore);
+
+            assertThat((double) new MemoryEstimator(FINVALE, profiles).estimateBytes() / sliceStore.getMemoryBytes())
+                    .isBetween(0.6, 1.1);
+            assertThat(profiles.stream()
+                                    .mapToDouble(TableProfile::estimateImageBytes)
+                                    .sum()
+                            / sliceStore.getLiveImageBytes())
+                    .isBetween(0.75, 1.25);
+        }
+    }
+
+    @Test
     void preparationTakesBoundedStepsAndFreesWhatItReplaces() {
         SyntheticFinvale data = new SyntheticFinvale(600_000, 300);
         LongAdder customerTests = new LongAdder();
@@ -53,11 +83,6 @@ class SliceStorePreparationTest {
         try (SliceStore sliceStore = SliceStore.create(directory, base)) {
             data.loadInto(sliceStore);
             commitNext(sliceStore);
-            List<TableSize> sizes = Stream.of(Entity.values())
-                    .map(entity -> new TableSize(data.getRowCount(entity), 0))
-                    .toList();
-            assertThat((double) new MemoryEstimator(base, sizes).estimateBytes() / sliceStore.getMemoryBytes())
-                    .isBetween(0.6, 1.1);
             customerTests.reset();
 
             List<Long> memoryBytes = new ArrayList<>();

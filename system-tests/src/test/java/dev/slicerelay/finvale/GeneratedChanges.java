@@ -1,14 +1,13 @@
 package dev.slicerelay.finvale;
 
+import dev.slicerelay.closure.SliceStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-
-import dev.slicerelay.closure.SliceStore;
-import java.util.*;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Writes of {@link GeneratedRows} in the proportions of {@link TransactionMix}, without its reassignments of lists. */
 final class GeneratedChanges {
@@ -47,7 +46,8 @@ final class GeneratedChanges {
         int table = rows.findTable("office_price_list");
         int list = move.list().id();
         move.losers().forEach(office -> writes.add(createDelete(table, rows.findAssignment(office, list))));
-        long firstId = rows.getRowCount(table) + (long) list * dataset.getScale().officeCount();
+        long firstId =
+                rows.getRowCount(table) + (long) list * dataset.getScale().officeCount();
         move.gainers().forEach(office -> addUpsert("office_price_list", firstId + office, office, list));
         return writes;
     }
@@ -105,7 +105,7 @@ final class GeneratedChanges {
     }
 
     private void addUpdates(String table, long firstId, long rangeSize, int count) {
-        java.util.stream.LongStream.generate(() -> firstId + Zipf.drawIndex(random, rangeSize))
+        LongStream.generate(() -> firstId + Zipf.drawIndex(random, rangeSize))
                 .distinct()
                 .limit(count)
                 .forEach(id -> addUpsert(table, id));

@@ -1,8 +1,11 @@
 package dev.slicerelay.finvale;
 
-import dev.slicerelay.model.ByteWriter;
-import java.util.BitSet;
+import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.finvale.TableDefinition.ColumnDefinition;
+import dev.slicerelay.finvale.TableDefinition.Reference;
+import dev.slicerelay.finvale.TableDefinition.Value;
+import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Hashing;
@@ -15,8 +18,10 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -24,14 +29,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-
-import static java.util.Objects.requireNonNull;
-import dev.slicerelay.finvale.TableDefinition.*;
-import dev.slicerelay.model.*;
-import dev.slicerelay.rules.*;
-import java.util.*;
-import java.util.stream.*;
 
 /**
  * Finvale's rows as images, without a database. A row is a function of its table, its id and a version. Values come from pools that
@@ -74,24 +71,29 @@ final class GeneratedRows {
     GeneratedRows(Dataset dataset, Shape shape) {
         this.dataset = dataset;
         this.shape = shape;
-        rowCounts = tables.stream().mapToLong(table -> dataset.getRowCount(table.name())).toArray();
+        rowCounts = tables.stream()
+                .mapToLong(table -> dataset.getRowCount(table.name()))
+                .toArray();
         factors = new long[tables.size()];
         inverseFactors = new long[tables.size()];
         for (TableDefinition table : tables) {
             int index = tableIndexes.size();
             tableIndexes.put(table.name(), index);
-            boolean isOwned = table.group() == TableDefinition.Group.CUSTOMER || table.name().equals("price");
+            boolean isOwned = table.group() == TableDefinition.Group.CUSTOMER
+                    || table.name().equals("price");
             factors[index] = shape == Shape.INTERLEAVED && isOwned ? PRIME % rowCounts[index] : 1;
-            inverseFactors[index] = java.math.BigInteger.valueOf(factors[index])
-                    .modInverse(java.math.BigInteger.valueOf(rowCounts[index]))
+            inverseFactors[index] = BigInteger.valueOf(factors[index])
+                    .modInverse(BigInteger.valueOf(rowCounts[index]))
                     .longValue();
             columns.add(new ArrayList<>(table.columns()));
             for (int count = 0; shape == Shape.WIDE && count < WIDE_COLUMN_COUNT; count++) {
                 columns.getLast().add(new Value("note_" + count, ValueType.SENTENCE));
             }
         }
-        firstPriceIds = dataset.getLists().stream().mapToLong(PriceList::firstPriceId).toArray();
-        dataset.getLists().forEach(list -> list.offices().forEach(office -> assignments.add(new long[] {office, list.id()})));
+        firstPriceIds =
+                dataset.getLists().stream().mapToLong(PriceList::firstPriceId).toArray();
+        dataset.getLists()
+                .forEach(list -> list.offices().forEach(office -> assignments.add(new long[] {office, list.id()})));
         SplittableRandom random = new SplittableRandom(1);
         for (ValueType type : ValueType.values()) {
             pools.put(type, new ValuePool(type, random));
@@ -132,7 +134,8 @@ final class GeneratedRows {
         if (text.equals("\\N")) {
             writer.addNull();
         } else {
-            PostgresText.parseValue(column, type == ValueType.TIMESTAMP ? text.replace('T', ' ').replace("Z", "+00") : text, writer);
+            PostgresText.parseValue(
+                    column, type == ValueType.TIMESTAMP ? text.replace('T', ' ').replace("Z", "+00") : text, writer);
         }
         return new RowReader(List.of(column)).wrap(writer.finishRow());
     }
@@ -195,7 +198,8 @@ final class GeneratedRows {
                         } else if (name.equals("office_price_list")) {
                             rules.add(new Rule(parent, new Rule.ParentOf(keys.size()), null, rules.size() + 1));
                         }
-                        keys.add(new ForeignKey(name + "_" + reference.getName(), table, List.of(index), parent, List.of(0)));
+                        keys.add(new ForeignKey(
+                                name + "_" + reference.getName(), table, List.of(index), parent, List.of(0)));
                     }
                 }
             }
@@ -222,9 +226,12 @@ final class GeneratedRows {
                 case Value value -> requireNonNull(pools.get(value.type())).addValue(writer, (int) (hash >>> 48));
                 case Reference reference -> {
                     int parent = findTable(reference.parent());
-                    addKey(writer, parent, referenceCount < firstParents.length
-                            ? firstParents[referenceCount]
-                            : findParentId(table, id, reference, parent, new SplittableRandom(hash)));
+                    addKey(
+                            writer,
+                            parent,
+                            referenceCount < firstParents.length
+                                    ? firstParents[referenceCount]
+                                    : findParentId(table, id, reference, parent, new SplittableRandom(hash)));
                     referenceCount++;
                 }
             }
@@ -256,21 +263,29 @@ final class GeneratedRows {
         if (name.equals("price")) {
             int index = Arrays.binarySearch(firstPriceIds, id);
             PriceList list = dataset.getLists().get(index < 0 ? ~index - 1 : index);
-            return referencesList ? list.id() : list.getProductId((int) ((id - list.firstPriceId()) * PRIME % list.priceCount()));
+            return referencesList
+                    ? list.id()
+                    : list.getProductId((int) ((id - list.firstPriceId()) * PRIME % list.priceCount()));
         }
         long customerCount = rowCounts[findTable("customer")];
         if (reference.selectsRow() && rowCounts[table] % customerCount == 0 && rowCounts[parent] % customerCount == 0) {
             long parentsPerCustomer = rowCounts[parent] / customerCount;
-            return (id - 1) / (rowCounts[table] / customerCount) * parentsPerCustomer + 1 + random.nextLong(parentsPerCustomer);
+            return (id - 1) / (rowCounts[table] / customerCount) * parentsPerCustomer
+                    + 1
+                    + random.nextLong(parentsPerCustomer);
         }
-        return 1 + (reference.parent().equals("product") ? Zipf.drawIndex(random, rowCounts[parent]) : random.nextLong(rowCounts[parent]));
+        return 1
+                + (reference.parent().equals("product")
+                        ? Zipf.drawIndex(random, rowCounts[parent])
+                        : random.nextLong(rowCounts[parent]));
     }
 
     /** Returns the id of the row of {@code office_price_list} that assigns {@code list} to {@code office}. */
     long findAssignment(long office, long list) {
-        return 1L + IntStream.range(0, assignments.size())
-                .filter(index -> Arrays.equals(assignments.get(index), new long[] {office, list}))
-                .findFirst()
-                .orElseThrow();
+        return 1L
+                + IntStream.range(0, assignments.size())
+                        .filter(index -> Arrays.equals(assignments.get(index), new long[] {office, list}))
+                        .findFirst()
+                        .orElseThrow();
     }
 }

@@ -1,7 +1,10 @@
 package dev.slicerelay.finvale;
 
+import dev.slicerelay.capture.TableSampler;
 import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.RelaySize;
 import dev.slicerelay.closure.SliceStore;
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.plan.RowGroup;
@@ -10,9 +13,15 @@ import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.TableSize;
 import dev.slicerelay.store.StoreThreading;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,28 +29,12 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-
-import dev.slicerelay.closure.*;
-import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.plan.*;
-import dev.slicerelay.ledger.window.*;
-import dev.slicerelay.model.*;
-import dev.slicerelay.protocol.*;
-import dev.slicerelay.rules.Definition;
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.nio.file.*;
-import java.time.Duration;
-import java.util.*;
-import java.util.concurrent.*;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.*;
-import java.util.stream.*;
 
 /**
  * Measures a relay's store and first loads with {@link GeneratedRows}. Arguments: a directory, the row count, the {@link
@@ -69,34 +62,84 @@ public final class StoreBenchmark {
     }
 
     public static void main(String[] arguments) throws Exception {
-        new StoreBenchmark(Path.of(arguments[0]), Long.parseLong(arguments[1]), GeneratedRows.Shape.valueOf(arguments[2]))
+        new StoreBenchmark(
+                        Path.of(arguments[0]), Long.parseLong(arguments[1]), GeneratedRows.Shape.valueOf(arguments[2]))
                 .measureAll(Long.parseLong(arguments[3]));
         System.exit(0);
     }
 
     private void measureAll(long changeCount) throws Exception {
         Definition definition = rows.createDefinition();
+        printEstimate(definition);
         if (!Files.exists(directory)) {
             try (SliceStore store = SliceStore.create(directory, definition)) {
                 measurePhase("generate and load", () -> loadRows(store));
-                measurePhase("closure", () -> store.commitBatch(new Position(1, 1, 0)).size());
+                measurePhase(
+                        "closure",
+                        () -> store.commitBatch(new Position(1, 1, 0)).size());
                 measurePhase("checkpoint", () -> store.startCheckpoint().join().horizon());
                 printSizes(store);
             }
         }
         long startNanos = System.nanoTime();
-        try (SliceStore store = SliceStore.open(directory, definition, new StoreThreading(Executors.newSingleThreadExecutor(), new ReentrantLock())).orElseThrow()) {
+        try (SliceStore store = SliceStore.open(
+                        directory,
+                        definition,
+                        new StoreThreading(Executors.newSingleThreadExecutor(), new ReentrantLock()))
+                .orElseThrow()) {
             System.out.printf(Locale.ROOT, "open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
             LedgerOptions options = new LedgerOptions(
-                    Duration.ofSeconds(45), Duration.ofDays(1), 64 << 20, ChunkCodec.MAX_ROW_COUNT, 128 << 10, 0, 2L << 30,
-                    Executors.newFixedThreadPool(2), new SplittableRandom(1), () -> clockNanos);
-            Ledger ledger = new Ledger(store, store.getStoreId(), store.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
+                    Duration.ofSeconds(45),
+                    Duration.ofDays(1),
+                    64 << 20,
+                    ChunkCodec.MAX_ROW_COUNT,
+                    128 << 10,
+                    0,
+                    2L << 30,
+                    Executors.newFixedThreadPool(2),
+                    new SplittableRandom(1),
+                    () -> clockNanos);
+            Ledger ledger = new Ledger(
+                    store,
+                    store.getStoreId(),
+                    store.getPosition(),
+                    new ReentrantLock(),
+                    directory.resolve("ledger"),
+                    options);
             measureFirstLoads(ledger);
             if (changeCount > 0) {
                 measureChanges(store, ledger, changeCount);
                 measureFirstLoads(ledger);
             }
         }
+    }
+
+    /** Prints what {@code plan} would estimate. */
+    private void printEstimate(Definition definition) {
+        SplittableRandom random = new SplittableRandom(3);
+        List<TableSize> sizes = IntStream.range(0, rows.tables.size())
+                .mapToObj(table -> new TableSize(
+                        rows.getRowCount(table), rows.getRowCount(table) * rows.createRow(table, 1, 0).length))
+                .toList();
+        RelaySize size = RelaySize.estimateSize(
+                definition,
+                sizes,
+                table -> rows.getRowCount(table) < 10_000
+                        ? List.of()
+                        : random.longs(12, 1, rows.getRowCount(table) - TableSampler.RUN_ROW_COUNT)
+                                .mapToObj(position -> createRows(table, position, TableSampler.RUN_ROW_COUNT))
+                                .toList());
+        System.out.printf(
+                Locale.ROOT,
+                "estimate for each row: process memory %.1f, disk %.1f%n",
+                (double) size.memoryBytes() / size.rowCount(),
+                (double) size.diskBytes() / size.rowCount());
+    }
+
+    private List<byte[]> createRows(int table, long firstPosition, int maxRowCount) {
+        return LongStream.range(firstPosition, Math.min(rows.getRowCount(table) + 1, firstPosition + maxRowCount))
+                .mapToObj(position -> rows.createRow(table, rows.findStoredId(table, position), 0))
+                .toList();
     }
 
     private long loadRows(SliceStore store) {
@@ -108,11 +151,9 @@ public final class StoreBenchmark {
             }
         }
         // Parallel connections deliver the parts of a table out of order.
-        parts.parallelStream().forEach(part -> store.loadRows(
-                part.table(),
-                LongStream.range(part.firstPosition(), Math.min(rows.getRowCount(part.table()) + 1, part.firstPosition() + LOADED_ROW_COUNT))
-                        .mapToObj(position -> rows.createRow(part.table(), rows.findStoredId(part.table(), position), 0))
-                        .toList()));
+        parts.parallelStream()
+                .forEach(part ->
+                        store.loadRows(part.table(), createRows(part.table(), part.firstPosition(), LOADED_ROW_COUNT)));
         return store.getRowCount();
     }
 
@@ -121,15 +162,20 @@ public final class StoreBenchmark {
         long busyNanos = 0;
         long intervalCount = Math.ceilDiv(changeCount, PEAK_RATE * CHECKPOINT_SECONDS);
         for (long interval = 1; interval <= intervalCount; interval++) {
-            List<List<Consumer<SliceStore>>> batches = Stream.generate(() -> changes.createBatch(PEAK_RATE)).limit(CHECKPOINT_SECONDS).toList();
+            List<List<Consumer<SliceStore>>> batches = Stream.generate(() -> changes.createBatch(PEAK_RATE))
+                    .limit(CHECKPOINT_SECONDS)
+                    .toList();
             long startNanos = System.nanoTime();
             batches.forEach(batch -> commitBatch(store, ledger, batch));
             busyNanos += System.nanoTime() - startNanos;
             store.startCheckpoint().join();
             peakBytes = Math.max(peakBytes, measureDiskBytes(""));
             if (interval % Math.ceilDiv(intervalCount, 4) == 0 || interval == intervalCount) {
-                System.out.printf(Locale.ROOT, "%,d changes at %,.0f/s, peak disk %.1f bytes a row%n",
-                        interval * PEAK_RATE * CHECKPOINT_SECONDS, interval * PEAK_RATE * CHECKPOINT_SECONDS * 1e9 / busyNanos,
+                System.out.printf(
+                        Locale.ROOT,
+                        "%,d changes at %,.0f/s, peak disk %.1f bytes a row%n",
+                        interval * PEAK_RATE * CHECKPOINT_SECONDS,
+                        interval * PEAK_RATE * CHECKPOINT_SECONDS * 1e9 / busyNanos,
                         (double) peakBytes / store.getRowCount());
                 printSizes(store);
             }
@@ -142,8 +188,12 @@ public final class StoreBenchmark {
             nanos[index] = System.nanoTime() - startNanos;
         }
         Arrays.sort(nanos);
-        System.out.printf(Locale.ROOT, "live batch: median %.2f ms, p99 %.2f ms, slowest %.2f ms%n",
-                nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6, nanos[nanos.length - 1] / 1e6);
+        System.out.printf(
+                Locale.ROOT,
+                "live batch: median %.2f ms, p99 %.2f ms, slowest %.2f ms%n",
+                nanos[nanos.length / 2] / 1e6,
+                nanos[nanos.length * 99 / 100] / 1e6,
+                nanos[nanos.length - 1] / 1e6);
         for (Move move : dataset.getMoves()) {
             Position start = store.getPosition();
             List<Consumer<SliceStore>> batch = changes.createMove(move);
@@ -160,7 +210,8 @@ public final class StoreBenchmark {
     private long commitBatch(SliceStore store, Ledger ledger, List<Consumer<SliceStore>> batch) {
         batch.forEach(write -> write.accept(store));
         clockNanos += batch.size() * 1_000_000_000L / PEAK_RATE;
-        ChangeSet changeSet = store.commitBatch(new Position(1, store.getPosition().horizon() + 1, 0));
+        ChangeSet changeSet =
+                store.commitBatch(new Position(1, store.getPosition().horizon() + 1, 0));
         ledger.appendBatch(store.getPosition(), changeSet, () -> {});
         ledger.releaseHorizons(store::releaseHorizons);
         return changeSet.size();
@@ -174,11 +225,16 @@ public final class StoreBenchmark {
                 try (SliceView view = ledger.openView(officeId);
                         PlanBuilder builder = ledger.createPlanBuilder()) {
                     IntStream.range(0, rows.tables.size())
-                            .forEach(table -> view.scanRows(table, -1, (row, address) -> builder.insertRow(table, row, address)));
+                            .forEach(table ->
+                                    view.scanRows(table, -1, (row, address) -> builder.insertRow(table, row, address)));
                     long scannedNanos = System.nanoTime();
                     try (Plan plan = builder.buildPlan(view)) {
-                        System.out.printf(Locale.ROOT, "%,d rows, scan %.2f s, sort %.2f s; ", plan.getRowCount(),
-                                (scannedNanos - startNanos) / 1e9, (System.nanoTime() - scannedNanos) / 1e9);
+                        System.out.printf(
+                                Locale.ROOT,
+                                "%,d rows, scan %.2f s, sort %.2f s; ",
+                                plan.getRowCount(),
+                                (scannedNanos - startNanos) / 1e9,
+                                (System.nanoTime() - scannedNanos) / 1e9);
                         return encodePlan(ledger, plan);
                     }
                 }
@@ -194,8 +250,14 @@ public final class StoreBenchmark {
             for (int row = 0; row < group.rowCount(); ) {
                 int firstRow = row;
                 Message.Chunk chunk = group.gatherChunk(ledger.getSchema(), ledger.getImages(), firstRow, CHUNK_BYTES)
-                        .orElseGet(() -> ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), null,
-                                group.readEntries(ledger.getSchema(), ledger.getImages(), firstRow, CHUNK_BYTES).stream()
+                        .orElseGet(() -> ChunkCodec.encodeChunk(
+                                ledger.getSchema(),
+                                group.table(),
+                                group.operation(),
+                                null,
+                                group
+                                        .readEntries(ledger.getSchema(), ledger.getImages(), firstRow, CHUNK_BYTES)
+                                        .stream()
                                         .map(RowGroup.Entry::image)
                                         .toList()));
                 row += chunk.rowCount();
@@ -207,15 +269,23 @@ public final class StoreBenchmark {
 
     private void printSizes(SliceStore store) throws IOException {
         double rowCount = (double) store.getRowCount();
-        System.out.printf(Locale.ROOT, "bytes for each of %,.0f rows: memory %.1f, images %.1f, pages %.1f, disk %.1f%n",
-                rowCount, store.getMemoryBytes() / rowCount, measureDiskBytes("images") / rowCount,
-                measureDiskBytes("pages") / rowCount, measureDiskBytes("") / rowCount);
+        System.out.printf(
+                Locale.ROOT,
+                "bytes for each of %,.0f rows: memory %.1f, images %.1f, pages %.1f, disk %.1f%n",
+                rowCount,
+                store.getMemoryBytes() / rowCount,
+                measureDiskBytes("images") / rowCount,
+                measureDiskBytes("pages") / rowCount,
+                measureDiskBytes("") / rowCount);
     }
 
     /** Counts the unwritten end of a sparse segment too. */
     private long measureDiskBytes(String prefix) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.map(Path::toFile).filter(file -> file.getName().startsWith(prefix)).mapToLong(java.io.File::length).sum();
+            return files.map(Path::toFile)
+                    .filter(file -> file.getName().startsWith(prefix))
+                    .mapToLong(File::length)
+                    .sum();
         }
     }
 
@@ -224,7 +294,12 @@ public final class StoreBenchmark {
         long startCpuNanos = system.getProcessCpuTime();
         long startNanos = System.nanoTime();
         long result = phase.getAsLong();
-        System.out.printf(Locale.ROOT, "%s: %,d in %.3f s, CPU %.2f s%n", name, result,
-                (System.nanoTime() - startNanos) / 1e9, (system.getProcessCpuTime() - startCpuNanos) / 1e9);
+        System.out.printf(
+                Locale.ROOT,
+                "%s: %,d in %.3f s, CPU %.2f s%n",
+                name,
+                result,
+                (System.nanoTime() - startNanos) / 1e9,
+                (system.getProcessCpuTime() - startCpuNanos) / 1e9);
     }
 }

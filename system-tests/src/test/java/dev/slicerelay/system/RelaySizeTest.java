@@ -33,7 +33,7 @@ class RelaySizeTest {
         // The inserting session may report its rows to the statistics after ANALYZE has counted them.
         assertThat(size.path("rowCount").asLong()).isBetween(10_000L, 21_000L);
         assertThat(size.path("diskBytes").asLong() / size.path("rowCount").asLong())
-                .isBetween(100L, 200L);
+                .isBetween(25L, 50L);
 
         fixture.getSource().execute("""
             ALTER TABLE customer SET (autovacuum_enabled = false);

@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
@@ -21,7 +23,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Sorts the rows of one table and operation by primary key, in bounded memory.
@@ -44,10 +45,12 @@ final class KeySorter {
     }
 
     /** Passes the rows of the groups to {@code consumer} in key order. Sorted runs wait in {@code storage}. */
-    void sortRows(int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage, Consumer<RowGroup.Reference> consumer) {
+    void sortRows(
+            int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage, Consumer<RowGroup.Reference> consumer) {
         PriorityQueue<Run> runs = new PriorityQueue<>(Run::compareHeads);
         Run[] sortedRuns = new Run[Math.ceilDiv(groupCount, GROUPS_PER_RUN)];
-        ParallelTasks.runTasks(sortedRuns.length, run -> sortedRuns[run] = sortRun(run * GROUPS_PER_RUN, groupCount, groups, storage));
+        ParallelTasks.runTasks(
+                sortedRuns.length, run -> sortedRuns[run] = sortRun(run * GROUPS_PER_RUN, groupCount, groups, storage));
         Collections.addAll(runs, sortedRuns);
         for (Run run = runs.poll(); run != null; ) {
             consumer.accept(new RowGroup.Reference(run.key, run.address, run.oldAddress));
@@ -63,9 +66,12 @@ final class KeySorter {
     private Run sortRun(int firstGroup, int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage) {
         List<RowGroup> runGroups;
         synchronized (this) {
-            runGroups = IntStream.range(firstGroup, Math.min(groupCount, firstGroup + GROUPS_PER_RUN)).mapToObj(groups).toList();
+            runGroups = IntStream.range(firstGroup, Math.min(groupCount, firstGroup + GROUPS_PER_RUN))
+                    .mapToObj(groups)
+                    .toList();
         }
-        UnsortedRows rows = new UnsortedRows(runGroups.stream().mapToInt(RowGroup::rowCount).sum());
+        UnsortedRows rows =
+                new UnsortedRows(runGroups.stream().mapToInt(RowGroup::rowCount).sum());
         for (RowGroup group : runGroups) {
             List<RowGroup.Reference> references = group.readReferences(0);
             for (int start = 0; start < references.size(); start += Prefetcher.GROUP_SIZE) {
@@ -133,9 +139,11 @@ final class KeySorter {
         /** A merge sort takes linear time for rows that are mostly in order. */
         int[] sortIndexes() {
             int[] indexes = IntStream.range(0, rowCount).toArray();
-            IntArrays.mergeSort(indexes, (first, second) -> prefixes[first] != prefixes[second]
-                    ? Long.compareUnsigned(prefixes[first], prefixes[second])
-                    : Arrays.compareUnsigned(getSuffix(first), getSuffix(second)));
+            IntArrays.mergeSort(
+                    indexes,
+                    (first, second) -> prefixes[first] != prefixes[second]
+                            ? Long.compareUnsigned(prefixes[first], prefixes[second])
+                            : Arrays.compareUnsigned(getSuffix(first), getSuffix(second)));
             return indexes;
         }
     }

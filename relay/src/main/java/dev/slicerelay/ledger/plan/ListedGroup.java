@@ -1,15 +1,14 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ChunkCodec;
-import java.util.Arrays;
-
-import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -61,6 +60,11 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
         for (int row = 0; row < addresses.length; row++) {
             addresses[row] = (row == 0 ? RowImages.ABSENT : addresses[row - 1]) + input.readSigned();
         }
-        return StoredChunkEncoder.encodeChunk(schema.getTable(table), images, this, Arrays.copyOfRange(addresses, firstRow, addresses.length), maxBytes);
+        return StoredChunkEncoder.encodeChunk(
+                schema.getTable(table),
+                images,
+                this,
+                Arrays.copyOfRange(addresses, firstRow, addresses.length),
+                maxBytes);
     }
 }

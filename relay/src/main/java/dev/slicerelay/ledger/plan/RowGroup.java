@@ -47,7 +47,7 @@ public sealed interface RowGroup permits ListedGroup, SelectedGroup {
     int getStoredBytes(RowImages images, int rowIndex);
 
     /** Encodes the rows from {@code firstRow} on, up to about {@code maxBytes}, if that is faster than from {@link #readEntries}. */
-Optional<Chunk> gatherChunk(Schema schema, RowImages images, int firstRow, int maxBytes);
+    Optional<Chunk> gatherChunk(Schema schema, RowImages images, int firstRow, int maxBytes);
 
     /**
      * Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. A row

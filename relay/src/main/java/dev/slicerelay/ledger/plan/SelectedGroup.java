@@ -1,9 +1,8 @@
 package dev.slicerelay.ledger.plan;
 
-import dev.slicerelay.model.Schema;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;

@@ -40,16 +40,23 @@ final class StoredChunkEncoder {
      * Encodes the first versions at {@code addresses}, until they reach about {@code maxBytes} or a row that is sent alone. Returns
      * nothing if the first is such a row.
      */
-    static Optional<Message.Chunk> encodeChunk(Table table, RowImages images, RowGroup group, long[] addresses, int maxBytes) {
+    static Optional<Message.Chunk> encodeChunk(
+            Table table, RowImages images, RowGroup group, long[] addresses, int maxBytes) {
         // A buffer for all rows would be mostly unused if they are wide.
-        int maxRowCount = Math.min(addresses.length, Math.max(PackedBlock.MAX_ROW_COUNT, maxBytes / table.columns().size()));
-        StoredChunkEncoder encoder = new StoredChunkEncoder(table, images, Arrays.copyOf(addresses, maxRowCount), maxBytes);
+        int maxRowCount = Math.min(
+                addresses.length,
+                Math.max(PackedBlock.MAX_ROW_COUNT, maxBytes / table.columns().size()));
+        StoredChunkEncoder encoder =
+                new StoredChunkEncoder(table, images, Arrays.copyOf(addresses, maxRowCount), maxBytes);
         encoder.gatherRows(maxBytes);
         if (encoder.rowCount == 0) {
             return Optional.empty();
         }
-        RowColumns.Selection selection = new RowColumns.Selection(new RowColumns(encoder.columns), IntStream.range(0, encoder.rowCount).toArray());
-        return Optional.of(ChunkCodec.encodeSelections(table, group.table(), group.operation(), null, List.of(selection)));
+        RowColumns.Selection selection = new RowColumns.Selection(
+                new RowColumns(encoder.columns),
+                IntStream.range(0, encoder.rowCount).toArray());
+        return Optional.of(
+                ChunkCodec.encodeSelections(table, group.table(), group.operation(), null, List.of(selection)));
     }
 
     private void gatherRows(int maxRowBytes) {

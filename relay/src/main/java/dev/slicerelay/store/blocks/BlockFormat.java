@@ -21,22 +21,22 @@ public final class BlockFormat {
     private final int id;
     private final int owner;
     private final int layoutVersion;
-    private final int sampleBytes;
 
-    private BlockFormat(int id, int owner, int layoutVersion, int sampleBytes, int columnCount) {
+    private BlockFormat(int id, int owner, int layoutVersion, int columnCount) {
         this.id = id;
         this.owner = owner;
         this.layoutVersion = layoutVersion;
-        this.sampleBytes = sampleBytes;
+
         longColumns = new boolean[columnCount];
         symbolTables = new SymbolTable[columnCount];
     }
 
     /** Returns a format for images like those of {@code sample}. {@code owner} and {@code layoutVersion} identify their layout. */
-    public static BlockFormat trainFormat(int id, int owner, int layoutVersion, List<Column> columns, List<byte[]> sample) {
-        BlockFormat format = new BlockFormat(
-                id, owner, layoutVersion, sample.stream().mapToInt(image -> image.length).sum(), columns.size());
-        List<RowReader> rows = sample.stream().map(image -> new RowReader(columns).wrap(image)).toList();
+    public static BlockFormat trainFormat(
+            int id, int owner, int layoutVersion, List<Column> columns, List<byte[]> sample) {
+        BlockFormat format = new BlockFormat(id, owner, layoutVersion, columns.size());
+        List<RowReader> rows =
+                sample.stream().map(image -> new RowReader(columns).wrap(image)).toList();
         for (int column = 0; column < columns.size(); column++) {
             format.longColumns[column] = columns.get(column).kind().isLong();
             if (!format.longColumns[column] && !columns.get(column).sqlType().equals("uuid")) {
@@ -55,7 +55,8 @@ public final class BlockFormat {
         for (int index = 0; index < rows.size(); index += Math.ceilDiv(byteCount, MAX_COLUMN_SAMPLE_BYTES)) {
             RowReader row = rows.get(index);
             int offset = row.getOffset(column);
-            values.add(Arrays.copyOfRange(row.getArray(), offset, offset + row.getLength(column) + SymbolTable.MAX_SYMBOL_BYTES));
+            values.add(Arrays.copyOfRange(
+                    row.getArray(), offset, offset + row.getLength(column) + SymbolTable.MAX_SYMBOL_BYTES));
         }
         return SymbolTable.trainTable(values);
     }
@@ -72,13 +73,8 @@ public final class BlockFormat {
         return layoutVersion;
     }
 
-    /** Returns the size of the images from which the format was trained. */
-    public int getSampleBytes() {
-        return sampleBytes;
-    }
-
     public void writeTo(ByteWriter output) {
-        IntStream.of(id, owner, layoutVersion, sampleBytes, longColumns.length).forEach(output::writeVarint);
+        IntStream.of(id, owner, layoutVersion, longColumns.length).forEach(output::writeVarint);
         for (int column = 0; column < longColumns.length; column++) {
             SymbolTable symbols = symbolTables[column];
             output.writeBoolean(longColumns[column]);
@@ -91,7 +87,7 @@ public final class BlockFormat {
 
     public static BlockFormat readFrom(ByteReader input) {
         BlockFormat format = new BlockFormat(
-                (int) input.readVarint(), (int) input.readVarint(), (int) input.readVarint(), (int) input.readVarint(), input.readLength());
+                (int) input.readVarint(), (int) input.readVarint(), (int) input.readVarint(), input.readLength());
         for (int column = 0; column < format.longColumns.length; column++) {
             format.longColumns[column] = input.readBoolean();
             format.symbolTables[column] = input.readBoolean() ? SymbolTable.readFrom(input) : null;

@@ -65,7 +65,8 @@ public final class PackedBlock {
     /** Returns the rank of the row at {@code offset} in the group. */
     public int getRank(int offset) {
         if (((presentRows >>> offset) & 1) == 0) {
-            throw new IllegalStateException("row " + getRowId(offset) + " of index " + format.getOwner() + " is not in its block");
+            throw new IllegalStateException(
+                    "row " + getRowId(offset) + " of index " + format.getOwner() + " is not in its block");
         }
         return Long.bitCount(presentRows & ((1L << offset) - 1));
     }

@@ -1,10 +1,10 @@
 package dev.slicerelay.store.blocks;
 
+import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import org.jspecify.annotations.Nullable;
-
-import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
 
 /** Encodes one {@link PackedBlock} after another. Not thread-safe. */
 public final class PackedBlockWriter {
@@ -41,7 +41,7 @@ public final class PackedBlockWriter {
         input.reset(image);
         input.skip((values.length + 7) >>> 3);
         for (int column = 0; column < values.length; column++) {
-            long isNull = (image[column >>> 3] >>> (column & 7)) & 1;
+            long isNull = ((long) image[column >>> 3] >>> (column & 7)) & 1;
             nulls[column] = (nulls[column] & ((1L << rowCount) - 1)) | (isNull << rowCount);
             if (isNull != 0) {
                 values[column][rowCount] = 0;
@@ -124,7 +124,13 @@ public final class PackedBlockWriter {
     private boolean parseUuids(long[] strings, long columnNulls) {
         for (int rank = 0; rank < rowCount; rank++) {
             if (((columnNulls >>> rank) & 1) == 0
-                    && !UuidText.parseText(images.getArray(), (int) (strings[rank] >>> 32), (int) strings[rank], firstBuffer, secondBuffer, rank)) {
+                    && !UuidText.parseText(
+                            images.getArray(),
+                            (int) (strings[rank] >>> 32),
+                            (int) strings[rank],
+                            firstBuffer,
+                            secondBuffer,
+                            rank)) {
                 return false;
             }
         }
@@ -142,7 +148,8 @@ public final class PackedBlockWriter {
             rawLength += (int) strings[rank];
             firstBuffer[rank] = rawLength;
             if (symbols != null) {
-                codeLength = symbols.encodeBytes(images.getArray(), start, start + (int) strings[rank], codes, codeLength);
+                codeLength =
+                        symbols.encodeBytes(images.getArray(), start, start + (int) strings[rank], codes, codeLength);
                 secondBuffer[rank] = codeLength;
             }
         }

@@ -126,7 +126,8 @@ final class PackedLongs {
                 }
                 if (hashTable[slot] == 0) {
                     // Values that start without a repetition rarely have enough of them.
-                    if (entryCount == MAX_DICTIONARY_SIZE || (entryCount == index && index == MAX_DICTIONARY_SIZE / 2)) {
+                    if (entryCount == MAX_DICTIONARY_SIZE
+                            || (entryCount == index && index == MAX_DICTIONARY_SIZE / 2)) {
                         return 0;
                     }
                     entries[entryCount++] = values[index];

@@ -1,11 +1,12 @@
 package dev.slicerelay.store.blocks;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.ValueKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** A reusable cursor over one row of a {@link PackedBlock}. It decodes a byte string at its first use. Not thread-safe. */
 public final class PackedRow implements Row {

@@ -22,6 +22,8 @@ final class SymbolTable {
     /** A missing single byte costs two bytes wherever it occurs, so training favors single bytes. */
     private static final int SINGLE_BYTE_WEIGHT = 8;
 
+    private static final int FALLBACK_DIVISOR = 16;
+
     private final int symbolCount;
 
     /** By code, the symbol's bytes in little-endian order. */
@@ -38,7 +40,9 @@ final class SymbolTable {
         Symbol append(Symbol next) {
             return length == MAX_SYMBOL_BYTES
                     ? this
-                    : new Symbol(bytes | (next.bytes << (length * Byte.SIZE)), Math.min(MAX_SYMBOL_BYTES, length + next.length));
+                    : new Symbol(
+                            bytes | (next.bytes << (length * Byte.SIZE)),
+                            Math.min(MAX_SYMBOL_BYTES, length + next.length));
         }
     }
 
@@ -92,6 +96,9 @@ final class SymbolTable {
                 position += symbol.length();
             }
         }
+        if (!joinsPairs) {
+            addFallbacks(gains);
+        }
         return new SymbolTable(gains.entrySet().stream()
                 .filter(entry -> entry.getValue() > entry.getKey().length())
                 .sorted(Map.Entry.<Symbol, Integer>comparingByValue().reversed())
@@ -99,6 +106,16 @@ final class SymbolTable {
                 .map(Map.Entry::getKey)
                 .sorted(Comparator.comparingInt(Symbol::length))
                 .toList());
+    }
+
+    /** Gives a share of each symbol's gain to its prefixes, which later values need if they continue differently, as in a sequence. */
+    private static void addFallbacks(Map<Symbol, Integer> gains) {
+        new LinkedHashMap<>(gains).forEach((symbol, gain) -> {
+            for (int length = 1; length < symbol.length(); length++) {
+                Symbol prefix = new Symbol(symbol.bytes() & (-1L >>> (-length * Byte.SIZE)), length);
+                gains.merge(prefix, gain * length / (FALLBACK_DIVISOR * symbol.length()), Integer::sum);
+            }
+        });
     }
 
     private static int hashPrefix(long word) {

@@ -1,7 +1,8 @@
 package dev.slicerelay.store.blocks;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 
 /** Converts between PostgreSQL's text form of a uuid and its two halves. */
 final class UuidText {

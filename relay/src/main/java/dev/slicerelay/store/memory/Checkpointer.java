@@ -169,7 +169,7 @@ public final class Checkpointer implements AutoCloseable {
         memories.forEach(memory -> arrays.addAll(memory.readState(manifest)));
         pageTable = PageTable.readFrom(manifest, arrays);
         pageTable.loadPages(directory.resolve(PAGE_FILE));
-ParallelTasks.runTasks(memories.size(), index -> memories.get(index).finishRestore());
+        ParallelTasks.runTasks(memories.size(), index -> memories.get(index).finishRestore());
         syncedLogFiles = logFiles;
         neededLogFiles = logFiles.keySet();
     }

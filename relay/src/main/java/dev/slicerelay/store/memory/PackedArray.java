@@ -53,6 +53,12 @@ public final class PackedArray {
         return width + Math.ceilDiv(exceptionCount * Integer.BYTES, PackedHeap.UNIT_BYTES);
     }
 
+    /** Returns the memory of a page with {@code values}, which are {@link #PAGE_LENGTH}. */
+    public static int computePageBytes(int[] values) {
+        PageEncoder.Encoding encoding = new PageEncoder().chooseEncoding(values);
+        return 2 * Long.BYTES + (encoding == null ? PLAIN : encoding.getUnitCount()) * PackedHeap.UNIT_BYTES;
+    }
+
     private long getDescriptor(int page) {
         return directory.getLong(2L * page);
     }
@@ -121,7 +127,12 @@ public final class PackedArray {
         long blockOffset = PackedHeap.toOffset(getBlock(descriptor));
         if (getWidth(descriptor) == PLAIN) {
             ByteBuffer chunk = heap.bytes.getChunk(blockOffset);
-            chunk.asIntBuffer().get(PagedArray.toChunkOffset(chunk, blockOffset) / Integer.BYTES + first, target, shift + first, end - first);
+            chunk.asIntBuffer()
+                    .get(
+                            PagedArray.toChunkOffset(chunk, blockOffset) / Integer.BYTES + first,
+                            target,
+                            shift + first,
+                            end - first);
         } else if (getWidth(descriptor) == 0) {
             for (int element = first; element < end; element++) {
                 target[shift + element] = evaluateLine(line, element);
@@ -129,7 +140,9 @@ public final class PackedArray {
         } else {
             ByteBuffer chunk = heap.bytes.getChunk(blockOffset);
             int offset = PagedArray.toChunkOffset(chunk, blockOffset);
-            for (int element = first; element < end; element++) { target[shift + element] = decodeElement(chunk, offset, descriptor, line, element); }
+            for (int element = first; element < end; element++) {
+                target[shift + element] = decodeElement(chunk, offset, descriptor, line, element);
+            }
         }
     }
 
@@ -164,7 +177,8 @@ public final class PackedArray {
                 return true;
             }
         }
-        return mayContainCode(chunk, offset, width, first - base) || mayContainCode(chunk, offset, width, second - base);
+        return mayContainCode(chunk, offset, width, first - base)
+                || mayContainCode(chunk, offset, width, second - base);
     }
 
     /** Tests as many codes at once as one unaligned read has: subtracting 1 from each borrows exactly if one is 0. */
@@ -221,7 +235,9 @@ public final class PackedArray {
         int bit = element * width;
         long bits = (long) code << (bit & 31);
         long word = firstInt + (bit >>> 5);
-        for (long mask = ((1L << width) - 1) << (bit & 31); mask != 0; mask >>>= Integer.SIZE, bits >>>= Integer.SIZE, word++) {
+        for (long mask = ((1L << width) - 1) << (bit & 31);
+                mask != 0;
+                mask >>>= Integer.SIZE, bits >>>= Integer.SIZE, word++) {
             int oldWord = heap.bytes.getInt(word);
             if ((oldWord & (int) mask) != (int) bits) {
                 heap.bytes.setInt(word, (oldWord & ~(int) mask) | (int) bits);
@@ -288,7 +304,9 @@ public final class PackedArray {
     }
 
     int[] takeExpandedPages(int count) {
-        int[] pages = expandedPages.subList(firstExpandedIndex, firstExpandedIndex + count).toIntArray();
+        int[] pages = expandedPages
+                .subList(firstExpandedIndex, firstExpandedIndex + count)
+                .toIntArray();
         firstExpandedIndex += count;
         if (firstExpandedIndex > expandedPages.size() / 2) {
             expandedPages.removeElements(0, firstExpandedIndex);
@@ -322,16 +340,21 @@ public final class PackedArray {
         }
         int block = encoding.getWidth() == 0 ? 0 : heap.allocateBlock(encoding.getUnitCount());
         if (block != 0) {
-            ByteBuffer chunk = heap.bytes.editChunk(PackedHeap.toOffset(block), encoding.getUnitCount() * PackedHeap.UNIT_BYTES);
+            ByteBuffer chunk =
+                    heap.bytes.editChunk(PackedHeap.toOffset(block), encoding.getUnitCount() * PackedHeap.UNIT_BYTES);
             PageEncoder.writePage(values, encoding, chunk, PagedArray.toChunkOffset(chunk, PackedHeap.toOffset(block)));
         }
-        directory.setLong(2L * page, ((long) block << 32) | ((long) encoding.exceptionCount() << EXCEPTION_SHIFT) | encoding.getWidth());
+        directory.setLong(
+                2L * page,
+                ((long) block << 32) | ((long) encoding.exceptionCount() << EXCEPTION_SHIFT) | encoding.getWidth());
         directory.setLong(2L * page + 1, ((long) encoding.slope() << 32) | Integer.toUnsignedLong(encoding.base()));
     }
 
     /** Finds the pages of a restored array that await their packing. */
     void findExpandedPages() {
-        IntStream.range(0, countReservedPages()).filter(page -> (getDescriptor(page) & AWAITS_PACKING) != 0).forEach(expandedPages::add);
+        IntStream.range(0, countReservedPages())
+                .filter(page -> (getDescriptor(page) & AWAITS_PACKING) != 0)
+                .forEach(expandedPages::add);
         heap.recordExpansion(this, 0, 0);
     }
 

@@ -1,7 +1,5 @@
 package dev.slicerelay.store.memory;
 
-import java.util.stream.Stream;
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 
 /**
  * The memory of the pages of a store's {@link PackedArray}s. One heap for all arrays lets any of them reuse what another has freed. A
@@ -20,7 +19,7 @@ public final class PackedHeap {
     private static final int MAX_UNIT_COUNT = PackedArray.PAGE_LENGTH * Integer.BYTES / UNIT_BYTES;
     private static final int CHUNK_UNITS = PagedArray.CHUNK_BYTES / UNIT_BYTES;
     private static final int PAGES_PER_TASK = 256;
-private static final int PAGE_LOCK_COUNT = 256;
+    private static final int PAGE_LOCK_COUNT = 256;
 
     /** Pages are packed in groups of at least this many, because that excludes the readers. */
     private static final int MIN_PACKED_PAGE_COUNT = 32;
@@ -30,7 +29,8 @@ private static final int PAGE_LOCK_COUNT = 256;
     private final Scalar usedUnits;
 
     /** The writers of a packed page hold the lock of its number. */
-    private final Object[] pageLocks = Stream.generate(Object::new).limit(PAGE_LOCK_COUNT).toArray();
+    private final Object[] pageLocks =
+            Stream.generate(Object::new).limit(PAGE_LOCK_COUNT).toArray();
 
     /** By size, the first free block. Each free block starts with the next one. */
     private final Scalar[] freeBlocks = new Scalar[MAX_UNIT_COUNT + 1];
@@ -126,7 +126,9 @@ private static final int PAGE_LOCK_COUNT = 256;
         writeLock.lock();
         try {
             ParallelTasks.runTasks(
-                    tasks.size(), Math.clamp(pageCount / PAGES_PER_TASK, 1, ParallelTasks.MAX_THREAD_COUNT), (_, task) -> tasks.get(task).run());
+                    tasks.size(),
+                    Math.clamp(pageCount / PAGES_PER_TASK, 1, ParallelTasks.MAX_THREAD_COUNT),
+                    (_, task) -> tasks.get(task).run());
         } finally {
             writeLock.unlock();
         }

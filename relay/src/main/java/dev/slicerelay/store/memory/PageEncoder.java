@@ -1,11 +1,11 @@
 package dev.slicerelay.store.memory;
 
+import static dev.slicerelay.store.memory.PackedArray.PAGE_LENGTH;
+import static dev.slicerelay.store.memory.PackedArray.SLOPE_SHIFT;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-
-import static dev.slicerelay.store.memory.PackedArray.PAGE_LENGTH;
-import static dev.slicerelay.store.memory.PackedArray.SLOPE_SHIFT;
 
 /**
  * Finds a short encoding for a page of a {@link PackedArray}. Medians of a few samples give the line, so that outliers do not move it,
@@ -47,7 +47,8 @@ final class PageEncoder {
             return new Encoding(values[0], 0, 0, 0);
         }
         int slope = estimateSlope(values);
-        Encoding best = fitLine(values, slope != 0 && measureSpread(values, slope) < measureSpread(values, 0) / 2 ? slope : 0);
+        Encoding best =
+                fitLine(values, slope != 0 && measureSpread(values, slope) < measureSpread(values, 0) / 2 ? slope : 0);
         return best.getUnitCount() <= MAX_WIDTH ? best : null;
     }
 
@@ -59,7 +60,8 @@ final class PageEncoder {
         for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
             int first = nonzeroIndexes[sample * distance / SAMPLE_COUNT];
             int second = nonzeroIndexes[sample * distance / SAMPLE_COUNT + distance];
-            samples[sample] = Math.clamp((((long) values[second] - values[first]) << SLOPE_SHIFT) / (second - first), -MAX_SLOPE, MAX_SLOPE);
+            samples[sample] = Math.clamp(
+                    (((long) values[second] - values[first]) << SLOPE_SHIFT) / (second - first), -MAX_SLOPE, MAX_SLOPE);
         }
         Arrays.sort(samples);
         return samples[SAMPLE_COUNT / 2];
@@ -97,7 +99,8 @@ final class PageEncoder {
             }
         }
         int base = center + minimum;
-        boolean coversZeros = nonzeroCount == PAGE_LENGTH || (slope == 0 && Integer.compareUnsigned(-base, maximum - minimum) <= 0);
+        boolean coversZeros =
+                nonzeroCount == PAGE_LENGTH || (slope == 0 && Integer.compareUnsigned(-base, maximum - minimum) <= 0);
         return new Encoding(base, slope, maximum - minimum, exceptionCount + (coversZeros ? 0 : 1));
     }
 

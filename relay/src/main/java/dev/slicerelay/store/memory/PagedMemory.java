@@ -1,7 +1,5 @@
 package dev.slicerelay.store.memory;
 
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ByteReader;
@@ -12,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap arrays and scalars that a checkpoint saves and that are freed together. They are identified by their creation
@@ -24,8 +24,8 @@ public final class PagedMemory implements AutoCloseable {
     private final Arena arena = Arena.ofShared();
     private final List<PagedArray> arrays = new ArrayList<>();
     private final List<PackedArray> packedArrays = new ArrayList<>();
-private final @Nullable PackedHeap heap;
-private final List<Scalar> scalars = new ArrayList<>();
+    private final @Nullable PackedHeap heap;
+    private final List<Scalar> scalars = new ArrayList<>();
     private final AtomicLong allocatedBytes = new AtomicLong();
     private MemorySegment slab = MemorySegment.NULL;
     private int createdArrayCount;
@@ -98,22 +98,25 @@ private final List<Scalar> scalars = new ArrayList<>();
     }
 
     List<PagedArray> getArrays() {
-        return Stream.concat(arrays.stream(), packedArrays.stream().map(PackedArray::getDirectory)).toList(); }
+        return Stream.concat(arrays.stream(), packedArrays.stream().map(PackedArray::getDirectory))
+                .toList();
+    }
 
     /** Writes the scalars and the number of arrays. */
     void writeState(ByteWriter output) {
         output.writeList(scalars, scalar -> output.writeSigned(scalar.get()));
         output.writeVarint(arrays.size());
-output.writeVarint(packedArrays.size());
+        output.writeVarint(packedArrays.size());
     }
 
     /** Restores the scalars, and returns the arrays that the checkpoint has. */
     List<PagedArray> readState(ByteReader input) {
         IntStream.range(0, input.readLength()).forEach(index -> getScalar(index).set(input.readSigned()));
         List<PagedArray> restored = new ArrayList<>();
-IntStream.range(0, input.readLength()).forEach(index -> restored.add(getArray(index)));
-IntStream.range(0, input.readLength()).forEach(index -> restored.add(getPackedArray(index).getDirectory()));
-return restored;
+        IntStream.range(0, input.readLength()).forEach(index -> restored.add(getArray(index)));
+        IntStream.range(0, input.readLength())
+                .forEach(index -> restored.add(getPackedArray(index).getDirectory()));
+        return restored;
     }
 
     /** Returns zeroed memory. Thread-safe. */

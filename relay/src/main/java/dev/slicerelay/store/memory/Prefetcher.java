@@ -57,7 +57,10 @@ public final class Prefetcher {
     /** Ends the chain at the record of {@code recordLength} ints that each {@code 1 << shift} consecutive ids share. */
     public void loadRecords(PagedArray array, int shift, int recordLength) {
         for (int index = 0; index < idCount; index++) {
-            if (ids[index] >= 0) { ids[index] = array.getInt((long) recordLength * (ids[index] >> shift)); } }
+            if (ids[index] >= 0) {
+                ids[index] = array.getInt((long) recordLength * (ids[index] >> shift));
+            }
+        }
     }
 
     /**

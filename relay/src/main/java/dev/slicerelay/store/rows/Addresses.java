@@ -20,7 +20,9 @@ final class Addresses {
     /** Returns the address of the record or block at {@code offset}. */
     static long toAddress(LogSegment segment, int offset) {
         return ((long) segment.number << 32)
-                | (segment.holdsBlocks ? BLOCK_FLAG | ((long) offset / BLOCK_ALIGNMENT << PackedBlock.GROUP_SHIFT) : offset);
+                | (segment.holdsBlocks
+                        ? BLOCK_FLAG | (((long) offset / BLOCK_ALIGNMENT) << PackedBlock.GROUP_SHIFT)
+                        : offset);
     }
 
     static boolean isInBlock(long address) {
@@ -33,7 +35,9 @@ final class Addresses {
 
     /** Returns the offset of the record or block in its segment. */
     static int getFrameOffset(long address) {
-        return isInBlock(address) ? ((int) (address - BLOCK_FLAG) >>> PackedBlock.GROUP_SHIFT) * BLOCK_ALIGNMENT : (int) address;
+        return isInBlock(address)
+                ? ((int) (address - BLOCK_FLAG) >>> PackedBlock.GROUP_SHIFT) * BLOCK_ALIGNMENT
+                : (int) address;
     }
 
     static long getBlockAddress(long address) {

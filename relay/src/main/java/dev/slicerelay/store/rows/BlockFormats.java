@@ -1,5 +1,7 @@
 package dev.slicerelay.store.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
@@ -10,20 +12,19 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
- * The formats of a store's blocks. A table's format is trained from the first images that are packed, and again whenever four times as
- * many have been seen, up to a limit. Thread-safe.
+ * The formats of a store's blocks. A table's format is trained from a random sample of the rows that have been packed, and again whenever
+ * they have become four times as many. Its first rows alone would mislead, if values follow a sequence or the time. Thread-safe.
  */
 final class BlockFormats {
-    private static final int MAX_SAMPLE_BYTES = 128 << 10;
+    private static final int MAX_SAMPLE_BYTES = 64 << 10;
     private static final int GROWTH_FACTOR = 4;
 
     private final Map<Integer, BlockFormat> formatsById = new ConcurrentHashMap<>();
@@ -37,9 +38,9 @@ final class BlockFormats {
         return requireNonNull(formatsById.get(id));
     }
 
-    /** Returns the format in which to pack images of {@code layout}. It asks for some of them while it needs a larger sample. */
-    BlockFormat chooseFormat(Layout layout, Supplier<Stream<byte[]>> images) {
-        return getTrainer(layout.owner()).chooseFormat(layout, images);
+    /** Returns the format in which to pack about {@code rowCount} images of {@code layout}. It reads a few of them from {@code images}. */
+    BlockFormat chooseFormat(Layout layout, int rowCount, Stream<byte[]> images) {
+        return getTrainer(layout.owner()).chooseFormat(layout, rowCount, images);
     }
 
     private Trainer getTrainer(int owner) {
@@ -51,55 +52,73 @@ final class BlockFormats {
                 .filter(format -> hasIndex.test(format.getOwner()))
                 .sorted(Comparator.comparingInt(BlockFormat::getId))
                 .toList();
-        output.writeList(needed, format -> format.writeTo(output));
+        output.writeList(needed, format -> {
+            format.writeTo(output);
+            output.writeVarint(getTrainer(format.getOwner()).trainedRowCount);
+        });
         output.writeVarint(idLimit.get());
     }
 
     void readState(ByteReader input) {
-        for (BlockFormat format : input.readList(() -> BlockFormat.readFrom(input))) {
+        for (int remaining = input.readLength(); remaining > 0; remaining--) {
+            BlockFormat format = BlockFormat.readFrom(input);
             formatsById.put(format.getId(), format);
-            getTrainer(format.getOwner()).latest = format;
+            getTrainer(format.getOwner()).restoreFormat(format, input.readVarint());
         }
         idLimit.set((int) input.readVarint());
     }
 
     private final class Trainer {
         private final List<byte[]> sample = new ArrayList<>();
+        private final SplittableRandom random = new SplittableRandom(0);
         private int sampleBytes;
+        private long seenRowCount;
         private @Nullable BlockFormat latest;
 
-        synchronized BlockFormat chooseFormat(Layout layout, Supplier<Stream<byte[]>> images) {
+        /** The value of {@link #seenRowCount} at the last training. A checkpoint reads it without waiting for a training. */
+        volatile long trainedRowCount;
+
+        synchronized void restoreFormat(BlockFormat format, long rowCount) {
+            latest = format;
+            trainedRowCount = rowCount;
+            seenRowCount = rowCount;
+        }
+
+        synchronized BlockFormat chooseFormat(Layout layout, int rowCount, Stream<byte[]> images) {
             BlockFormat format = latest;
             if (format != null && format.getLayoutVersion() != layout.version()) {
                 format = null;
-                clearSample();
+                sample.clear();
+                sampleBytes = 0;
+                seenRowCount = 0;
             }
-            if (format != null && isFinal(format)) {
-                return format;
-            }
-            Iterator<byte[]> candidates = images.get().filter(image -> image.length <= PackedBlock.MAX_IMAGE_BYTES).iterator();
-            while (sampleBytes < MAX_SAMPLE_BYTES && candidates.hasNext()) {
-                sample.add(candidates.next());
-                sampleBytes += sample.getLast().length;
-            }
-            if (format == null || sampleBytes > GROWTH_FACTOR * format.getSampleBytes()) {
-                format = BlockFormat.trainFormat(idLimit.getAndIncrement(), layout.owner(), layout.version(), layout.columns(), sample);
+            seenRowCount += rowCount;
+            updateSample(
+                    rowCount,
+                    images.filter(image -> image.length <= PackedBlock.MAX_IMAGE_BYTES)
+                            .iterator());
+            if (format == null || seenRowCount > GROWTH_FACTOR * trainedRowCount) {
+                format = BlockFormat.trainFormat(
+                        idLimit.getAndIncrement(), layout.owner(), layout.version(), layout.columns(), sample);
                 formatsById.put(format.getId(), format);
                 latest = format;
-            }
-            if (isFinal(format)) {
-                clearSample();
+                trainedRowCount = seenRowCount;
             }
             return format;
         }
 
-        private static boolean isFinal(BlockFormat format) {
-            return GROWTH_FACTOR * format.getSampleBytes() >= MAX_SAMPLE_BYTES;
-        }
-
-        private void clearSample() {
-            sample.clear();
-            sampleBytes = 0;
+        /** Fills the sample, or replaces as large a share of it as the new rows have of all rows. */
+        private void updateSample(int rowCount, Iterator<byte[]> images) {
+            for (double count = (double) sample.size() * rowCount / seenRowCount - random.nextDouble();
+                    count > 0 && sampleBytes >= MAX_SAMPLE_BYTES / 2 && images.hasNext();
+                    count--) {
+                byte[] image = images.next();
+                sampleBytes += image.length - sample.set(random.nextInt(sample.size()), image).length;
+            }
+            while (sampleBytes < MAX_SAMPLE_BYTES && images.hasNext()) {
+                sample.add(images.next());
+                sampleBytes += sample.getLast().length;
+            }
         }
     }
 }

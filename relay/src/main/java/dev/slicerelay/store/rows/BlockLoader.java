@@ -1,16 +1,16 @@
 package dev.slicerelay.store.rows;
 
+import static dev.slicerelay.store.blocks.PackedBlock.GROUP_SHIFT;
+import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
+
 import dev.slicerelay.store.blocks.PackedBlockWriter;
+import dev.slicerelay.store.rows.LogAppender.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-
-import static dev.slicerelay.store.blocks.PackedBlock.GROUP_SHIFT;
-import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
-import dev.slicerelay.store.rows.LogAppender.Frame;
 
 /** Writes the rows of a table's first load straight into blocks. Thread-safe. */
 final class BlockLoader {
@@ -47,7 +47,9 @@ final class BlockLoader {
             for (int index = 0; index < images.size(); ) {
                 int id = firstId + index;
                 Group group = incompleteGroups.computeIfAbsent(id >> GROUP_SHIFT, Group::new);
-                for (int offset = Addresses.getGroupOffset(id); offset < MAX_ROW_COUNT && index < images.size(); offset++) {
+                for (int offset = Addresses.getGroupOffset(id);
+                        offset < MAX_ROW_COUNT && index < images.size();
+                        offset++) {
                     group.images[offset] = images.get(index++);
                     group.rowCount++;
                 }
@@ -71,7 +73,9 @@ final class BlockLoader {
             return;
         }
         PackedBlockWriter writer = new PackedBlockWriter(log.formats.chooseFormat(
-                layout, () -> groups.stream().flatMap(group -> Arrays.stream(group.images, 0, group.rowCount))));
+                layout,
+                groups.size() * MAX_ROW_COUNT,
+                groups.stream().flatMap(group -> Arrays.stream(group.images, 0, group.rowCount))));
         List<byte[]> blocks = new ArrayList<>();
         List<byte[]> records = new ArrayList<>();
         long[] presentRows = new long[groups.size()];
@@ -80,7 +84,8 @@ final class BlockLoader {
             for (int offset = 0; offset < group.rowCount; offset++) {
                 if (!writer.addRow(offset, group.images[offset], 0, 0)) {
                     int id = (group.number << GROUP_SHIFT) + offset;
-                    records.add(new LogRecord(layout.owner(), layout.version(), id, 0, 0, group.images[offset]).toByteArray());
+                    records.add(new LogRecord(layout.owner(), layout.version(), id, 0, 0, group.images[offset])
+                            .toByteArray());
                 }
             }
             presentRows[index] = writer.getPresentRows();
@@ -88,10 +93,15 @@ final class BlockLoader {
                 blocks.add(writer.finishBlock(group.number));
             }
         }
-        storeLocations(groups, presentRows, log.writeFrames(true, blocks).iterator(), log.writeFrames(false, records).iterator());
+        storeLocations(
+                groups,
+                presentRows,
+                log.writeFrames(true, blocks).iterator(),
+                log.writeFrames(false, records).iterator());
     }
 
-    private void storeLocations(List<Group> groups, long[] presentRows, Iterator<Frame> blocks, Iterator<Frame> records) {
+    private void storeLocations(
+            List<Group> groups, long[] presentRows, Iterator<Frame> blocks, Iterator<Frame> records) {
         synchronized (locations) {
             for (int index = 0; index < groups.size(); index++) {
                 Group group = groups.get(index);
@@ -99,7 +109,8 @@ final class BlockLoader {
                     locations.loadBlock(group.number, blocks.next(), presentRows[index]);
                 }
                 for (long rows = ~presentRows[index] & (-1L >>> -group.rowCount); rows != 0; rows &= rows - 1) {
-                    locations.loadRecord((group.number << GROUP_SHIFT) + Long.numberOfTrailingZeros(rows), records.next());
+                    locations.loadRecord(
+                            (group.number << GROUP_SHIFT) + Long.numberOfTrailingZeros(rows), records.next());
                 }
             }
         }

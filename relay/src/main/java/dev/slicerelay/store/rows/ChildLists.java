@@ -1,12 +1,11 @@
 package dev.slicerelay.store.rows;
 
-import java.util.function.IntPredicate;
-
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Prefetcher;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * A list of children for each value, in at most 4.5 bytes a child, and far less if siblings have nearby ids. A child is in at most one list.
@@ -24,7 +23,7 @@ public final class ChildLists {
     private final PackedArray firstLinks;
     private final PackedArray nextLinks;
     private final PackedArray backLinks;
-private final IntPredicate useMarker = value -> getFirstChild(value) != KeyIndex.NOT_FOUND;
+    private final IntPredicate useMarker = this::hasChildren;
 
     public ChildLists(PagedMemory memory) {
         firstLinks = memory.createPackedArray();
@@ -35,6 +34,10 @@ private final IntPredicate useMarker = value -> getFirstChild(value) != KeyIndex
     /** Returns the argument of {@link KeyIndex#addUseMarker} that keeps a value in use while its list is not empty. */
     public IntPredicate getUseMarker() {
         return useMarker;
+    }
+
+    private boolean hasChildren(int value) {
+        return getFirstChild(value) != KeyIndex.NOT_FOUND;
     }
 
     /** Returns the first child of {@code value}, or {@link KeyIndex#NOT_FOUND}. */

@@ -1,18 +1,18 @@
 package dev.slicerelay.store.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.blocks.PackedBlockWriter;
 import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.rows.LogAppender.Frame;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
-import dev.slicerelay.store.rows.LogAppender.Frame;
 
 /**
  * One round of a {@link LogCompactor}'s reads and writes. The writer thread fills it, any thread runs it, and the writer thread then
@@ -125,40 +125,59 @@ final class CompactionJob implements Runnable {
     }
 
     private void rewriteGroups() {
-        ParallelTasks.runTasks(Math.ceilDiv(rewrites.size(), GROUPS_PER_TASK), Math.ceilDiv(ParallelTasks.MAX_THREAD_COUNT, 2), (_, task) -> {
-            List<GroupRewrite> part = rewrites.subList(task * GROUPS_PER_TASK, Math.min(rewrites.size(), (task + 1) * GROUPS_PER_TASK));
-            for (int start = 0; start < part.size() && !isCancelled; ) {
-                int end = start;
-                while (end < part.size() && part.get(end).layout.owner() == part.get(start).layout.owner()) {
-                    end++;
-                }
-                encodeBlocks(part.subList(start, end));
-                start = end;
-            }
-            List<GroupRewrite> encoded = part.stream().filter(rewrite -> rewrite.bytes != null).toList();
-            // One appender suffices, and more would leave more open segments.
-            synchronized (rewrites) {
-                Iterator<Frame> frames = log.writeFrames(true, encoded.stream().map(rewrite -> requireNonNull(rewrite.bytes)).toList()).iterator();
-                for (GroupRewrite rewrite : encoded) {
-                    rewrite.block = frames.next();
-                    rewrite.bytes = null;
-                }
-            }
-        });
+        ParallelTasks.runTasks(
+                Math.ceilDiv(rewrites.size(), GROUPS_PER_TASK),
+                Math.ceilDiv(ParallelTasks.MAX_THREAD_COUNT, 2),
+                (_, task) -> {
+                    List<GroupRewrite> part = rewrites.subList(
+                            task * GROUPS_PER_TASK, Math.min(rewrites.size(), (task + 1) * GROUPS_PER_TASK));
+                    for (int start = 0; start < part.size() && !isCancelled; ) {
+                        int end = start;
+                        while (end < part.size()
+                                && part.get(end).layout.owner()
+                                        == part.get(start).layout.owner()) {
+                            end++;
+                        }
+                        encodeBlocks(part.subList(start, end));
+                        start = end;
+                    }
+                    List<GroupRewrite> encoded = part.stream()
+                            .filter(rewrite -> rewrite.bytes != null)
+                            .toList();
+                    // One appender suffices, and more would leave more open segments.
+                    synchronized (rewrites) {
+                        Iterator<Frame> frames = log.writeFrames(
+                                        true,
+                                        encoded.stream()
+                                                .map(rewrite -> requireNonNull(rewrite.bytes))
+                                                .toList())
+                                .iterator();
+                        for (GroupRewrite rewrite : encoded) {
+                            rewrite.block = frames.next();
+                            rewrite.bytes = null;
+                        }
+                    }
+                });
     }
 
     private void encodeBlocks(List<GroupRewrite> tableRewrites) {
         PackedBlockWriter writer = new PackedBlockWriter(log.formats.chooseFormat(
-                tableRewrites.getFirst().layout, () -> tableRewrites.stream().flatMap(rewrite -> rewrite.readImages(view))));
+                tableRewrites.getFirst().layout,
+                tableRewrites.size() * PackedBlock.MAX_ROW_COUNT,
+                tableRewrites.stream().flatMap(rewrite -> rewrite.readImages(view))));
         tableRewrites.forEach(rewrite -> rewrite.encodeBlock(log, view, writer));
     }
 
     private void copyFrames(boolean areBlocks) {
-        List<OwnedFrame> frames = moves.stream().filter(frame -> Addresses.isInBlock(frame.address) == areBlocks).toList();
+        List<OwnedFrame> frames = moves.stream()
+                .filter(frame -> Addresses.isInBlock(frame.address) == areBlocks)
+                .toList();
         for (int start = 0; start < frames.size() && !isCancelled; ) {
             List<byte[]> bodies = new ArrayList<>();
             for (long byteCount = 0;
-                    byteCount < MAX_BYTES_PER_WRITE && bodies.size() < FRAMES_PER_WRITE && start + bodies.size() < frames.size();
+                    byteCount < MAX_BYTES_PER_WRITE
+                            && bodies.size() < FRAMES_PER_WRITE
+                            && start + bodies.size() < frames.size();
                     byteCount += bodies.getLast().length) {
                 bodies.add(log.readFrame(frames.get(start + bodies.size()).address, 0));
             }

@@ -1,13 +1,13 @@
 package dev.slicerelay.store.rows;
 
+import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
+
 import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.blocks.PackedBlockWriter;
+import dev.slicerelay.store.rows.LogAppender.Frame;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
-import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
-import dev.slicerelay.store.rows.LogAppender.Frame;
 
 /** The packing of one group's versions into a new block, as part of a {@link CompactionJob}. */
 final class GroupRewrite {
@@ -35,7 +35,9 @@ final class GroupRewrite {
     }
 
     Stream<byte[]> readImages(ImageView view) {
-        return Arrays.stream(addresses).filter(address -> address != 0 && isSmall(view, address)).mapToObj(view::readImage);
+        return Arrays.stream(addresses)
+                .filter(address -> address != 0 && isSmall(view, address))
+                .mapToObj(view::readImage);
     }
 
     private static boolean isSmall(ImageView view, long address) {
@@ -50,7 +52,8 @@ final class GroupRewrite {
                 continue;
             }
             LogRecord record = log.readRecord(address);
-            boolean isPacked = writer.addRow(offset, view.getImage(record), record.changedHorizon(), record.createdHorizon());
+            boolean isPacked =
+                    writer.addRow(offset, view.getImage(record), record.changedHorizon(), record.createdHorizon());
             if (Addresses.isInBlock(address)) {
                 // An added column can make a row too large, and the row then needs its old block.
                 isAbandoned = !isPacked;

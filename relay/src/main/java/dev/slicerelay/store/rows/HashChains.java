@@ -11,7 +11,7 @@ import dev.slicerelay.store.memory.Scalar;
  */
 final class HashChains {
     private static final int MAX_ID_COUNT = Integer.MAX_VALUE - 1;
-private static final int IDS_PER_BUCKET = 2;
+    private static final int IDS_PER_BUCKET = 2;
     private static final int MIN_IDS_PER_TASK = 1 << 16;
 
     /** For each id, its hash and the link to the next id of its bucket or of the free list. */

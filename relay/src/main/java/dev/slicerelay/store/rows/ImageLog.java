@@ -1,10 +1,13 @@
 package dev.slicerelay.store.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.store.blocks.PackedBlock;
+import dev.slicerelay.store.rows.LogAppender.Frame;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,9 +23,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
-import dev.slicerelay.store.rows.LogAppender.Frame;
 
 /**
  * The append-only log of row versions. A segment holds either records, each of which is one version that a batch wrote, or {@link
@@ -146,7 +146,8 @@ public final class ImageLog implements AutoCloseable {
         int slot = (int) ((blockAddress * 0x9E3779B97F4A7C15L) >>> -CACHE_BITS);
         CachedBlock cached = cache[slot];
         if (cached == null || cached.address() != blockAddress) {
-            cached = new CachedBlock(blockAddress, new PackedBlock(readFrame(address, PackedBlock.PADDING_BYTES), formats::getFormat));
+            cached = new CachedBlock(
+                    blockAddress, new PackedBlock(readFrame(address, PackedBlock.PADDING_BYTES), formats::getFormat));
             cache[slot] = cached;
         }
         return cached.block();
@@ -241,7 +242,8 @@ public final class ImageLog implements AutoCloseable {
     }
 
     private synchronized LogSegment createSegment(boolean holdsBlocks, int minCapacity) {
-        int capacity = Math.max(minCapacity, Math.clamp(computeLiveBytes() / 32, MIN_SEGMENT_BYTES, Addresses.MAX_SEGMENT_BYTES));
+        int capacity = Math.max(
+                minCapacity, Math.clamp(computeLiveBytes() / 32, MIN_SEGMENT_BYTES, Addresses.MAX_SEGMENT_BYTES));
         try {
             LogSegment segment = LogSegment.createFile(directory, ++lastNumber, holdsBlocks, capacity);
             editSegments(map -> map.put(segment.number, segment));
@@ -267,7 +269,7 @@ public final class ImageLog implements AutoCloseable {
     }
 
     /** Returns the size of the frames to which an index points. It is approximate during a load. */
-    long computeLiveBytes() {
+    public long computeLiveBytes() {
         return getSegments().stream().mapToLong(segment -> segment.liveBytes).sum();
     }
 

@@ -1,10 +1,9 @@
 package dev.slicerelay.store.rows;
 
-import dev.slicerelay.store.blocks.PackedBlock;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.store.blocks.PackedBlock;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,9 @@ final class ImageView implements RowImages {
     @Override
     public byte[] readImage(long address) {
         PackedBlock block = findBlock(address);
-return block == null ? getImage(log.readRecord(address)) : block.readImage(block.getRank(Addresses.getGroupOffset(address)));
+        return block == null
+                ? getImage(log.readRecord(address))
+                : block.readImage(block.getRank(Addresses.getGroupOffset(address)));
     }
 
     @Override
@@ -66,7 +67,10 @@ return block == null ? getImage(log.readRecord(address)) : block.readImage(block
             return null;
         }
         PackedBlock block = log.readBlock(address);
-        return block.getFormat().getLayoutVersion() == getLayoutVersion(block.getFormat().getOwner()) ? block : null;
+        return block.getFormat().getLayoutVersion()
+                        == getLayoutVersion(block.getFormat().getOwner())
+                ? block
+                : null;
     }
 
     @Override
@@ -81,21 +85,27 @@ return block == null ? getImage(log.readRecord(address)) : block.readImage(block
 
     @Override
     public int getRowId(long address) {
-        return Addresses.isInBlock(address) ? log.readBlock(address).getRowId(Addresses.getGroupOffset(address)) : log.readRecord(address).row();
+        return Addresses.isInBlock(address)
+                ? log.readBlock(address).getRowId(Addresses.getGroupOffset(address))
+                : log.readRecord(address).row();
     }
 
     @Override
     public long getChangedHorizon(long address) {
-        if (!Addresses.isInBlock(address)) { return log.readRecord(address).changedHorizon(); }
-PackedBlock block = log.readBlock(address);
-return block.getChangedHorizon(block.getRank(Addresses.getGroupOffset(address)));
+        if (!Addresses.isInBlock(address)) {
+            return log.readRecord(address).changedHorizon();
+        }
+        PackedBlock block = log.readBlock(address);
+        return block.getChangedHorizon(block.getRank(Addresses.getGroupOffset(address)));
     }
 
     @Override
     public long getCreatedHorizon(long address) {
-        if (!Addresses.isInBlock(address)) { return log.readRecord(address).createdHorizon(); }
-PackedBlock block = log.readBlock(address);
-return block.getCreatedHorizon(block.getRank(Addresses.getGroupOffset(address)));
+        if (!Addresses.isInBlock(address)) {
+            return log.readRecord(address).createdHorizon();
+        }
+        PackedBlock block = log.readBlock(address);
+        return block.getCreatedHorizon(block.getRank(Addresses.getGroupOffset(address)));
     }
 
     void writeState(ByteWriter output) {

@@ -22,7 +22,8 @@ final class IndexLoader implements AutoCloseable {
     IndexLoader(Table table, BlockLoader blocks) {
         this.table = table;
         this.blocks = blocks;
-        hasIntegerKey = table.keyColumns().size() == 1 && table.getColumns(table.keyColumns()).getFirst().kind().isLong();
+        hasIntegerKey = table.keyColumns().size() == 1
+                && table.getColumns(table.keyColumns()).getFirst().kind().isLong();
     }
 
     /** Adds rows with distinct keys, and returns the first of their consecutive ids. Thread-safe. */

@@ -1,16 +1,11 @@
 package dev.slicerelay.store.rows;
 
-import java.util.function.IntPredicate;
-
-import dev.slicerelay.model.RowWriter;
-import dev.slicerelay.model.TableDiff;
-import dev.slicerelay.store.blocks.PackedBlock;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.model.TableDiff;
+import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.Scalar;
@@ -18,7 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.UnaryOperator;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,23 +32,22 @@ public final class KeyIndex {
     private static final long REQUEUE = 1L << 60;
 
     private static final long ADDRESS_MASK = RowLocations.ADDRESS_MASK;
-    
 
     final RowLocations locations;
 
-private final int owner;
+    private final int owner;
     private final ImageLog log;
 
     private final IntConsumer retirementQueue;
     private final KeyMap keyMap;
-    
+
     private final Scalar rowCount;
-    
+
     private final List<IntPredicate> useMarkers = new ArrayList<>();
     /** Null in an index of keys without rows. */
-private @Nullable Table table;
+    private @Nullable Table table;
 
-private @Nullable IndexLoader loader;
+    private @Nullable IndexLoader loader;
 
     public KeyIndex(int owner, PagedMemory memory, ImageLog log, IntConsumer retirementQueue) {
         this.owner = owner;
@@ -61,7 +56,6 @@ private @Nullable IndexLoader loader;
         keyMap = new KeyMap(memory, this::readKey);
         locations = new RowLocations(memory, log);
         rowCount = memory.createScalar();
-        
     }
 
     /** Sets the table before any row is read or written, or switches to one with the same key. No image is rewritten. */
@@ -75,7 +69,10 @@ private @Nullable IndexLoader loader;
     }
 
     private BlockFormats.Layout getLayout() {
-        return new BlockFormats.Layout(owner, log.getView().getLayoutVersion(owner), requireNonNull(table).columns());
+        return new BlockFormats.Layout(
+                owner,
+                log.getView().getLayoutVersion(owner),
+                requireNonNull(table).columns());
     }
 
     /** Returns the id of {@code key}, or {@link #NOT_FOUND}. Several threads may call it while none writes. */
@@ -87,8 +84,8 @@ private @Nullable IndexLoader loader;
      * As {@link #findId(byte[])} for at most {@link Prefetcher#GROUP_SIZE} keys, and faster. A null key is not found.
      */
     public int[] findIds(List<byte @Nullable []> keys) {
-return keyMap.findIds(keys, this::prefetchImages);
-}
+        return keyMap.findIds(keys, this::prefetchImages);
+    }
 
     public boolean readsRecordsForLookups() {
         return keyMap.readsRecordsForLookups();
@@ -103,7 +100,8 @@ return keyMap.findIds(keys, this::prefetchImages);
     public void prefetchImages(int[] ids) {
         long[] addresses = new long[ids.length];
         for (int index = 0; index < ids.length; index++) {
-            addresses[index] = ids[index] == NOT_FOUND ? RowImages.ABSENT : locations.getEntry(ids[index]) & ADDRESS_MASK;
+            addresses[index] =
+                    ids[index] == NOT_FOUND ? RowImages.ABSENT : locations.getEntry(ids[index]) & ADDRESS_MASK;
         }
         log.prefetchImages(addresses);
     }
@@ -111,7 +109,9 @@ return keyMap.findIds(keys, this::prefetchImages);
     public byte[] readKey(int id) {
         long entry = locations.getEntry(id);
         LogRecord record = log.readRecord(entry & ADDRESS_MASK);
-        return (entry & KEY_ONLY) != 0 ? record.payload() : RowWriter.extractKey(requireNonNull(table), log.getView().getImage(record));
+        return (entry & KEY_ONLY) != 0
+                ? record.payload()
+                : RowWriter.extractKey(requireNonNull(table), log.getView().getImage(record));
     }
 
     /** Returns the id of {@code key}, and creates one without a row if there is none. */
@@ -184,10 +184,11 @@ return keyMap.findIds(keys, this::prefetchImages);
     /** Stores a version from {@code horizon} of a row that exists since {@code createdHorizon}. */
     public void writeImage(int id, byte[] image, long horizon, long createdHorizon) {
         long entry = locations.getEntry(id);
-if ((entry & HAS_ROW) == 0) {
+        if ((entry & HAS_ROW) == 0) {
             rowCount.getAndAdd(1);
         }
-        long address = log.appendRecord(new LogRecord(owner, log.getView().getLayoutVersion(owner), id, horizon, createdHorizon, image));
+        long address = log.appendRecord(
+                new LogRecord(owner, log.getView().getLayoutVersion(owner), id, horizon, createdHorizon, image));
         locations.setEntry(id, (entry & (QUEUED | REQUEUE)) | HAS_ROW | address);
     }
 
@@ -207,13 +208,17 @@ if ((entry & HAS_ROW) == 0) {
     }
 
     /** Declares that an id is in use while {@code marker} is true for it. */
-public void addUseMarker(IntPredicate marker) { useMarkers.add(marker); }
+    public void addUseMarker(IntPredicate marker) {
+        useMarkers.add(marker);
+    }
 
-    public void removeUseMarker(IntPredicate marker) { useMarkers.remove(marker);
+    public void removeUseMarker(IntPredicate marker) {
+        useMarkers.remove(marker);
     }
 
     private boolean isUsed(int id) {
-        for (IntPredicate marker : useMarkers) { if (marker.test(id)) {
+        for (IntPredicate marker : useMarkers) {
+            if (marker.test(id)) {
                 return true;
             }
         }
@@ -232,7 +237,8 @@ public void addUseMarker(IntPredicate marker) { useMarkers.add(marker); }
 
     /** Makes the versions of the ids in [fromId, toId) garbage, in an index that gets no more look-ups. The range has whole groups. */
     public void discardIds(int fromId, int toId) {
-        IntStream.range(fromId >> PackedBlock.GROUP_SHIFT, Math.ceilDiv(toId, PackedBlock.MAX_ROW_COUNT)).forEach(locations::discardGroup);
+        IntStream.range(fromId >> PackedBlock.GROUP_SHIFT, Math.ceilDiv(toId, PackedBlock.MAX_ROW_COUNT))
+                .forEach(locations::discardGroup);
     }
 
     /** Frees the id once the committed horizon is released, unless it then has a row or is in use. */
@@ -258,7 +264,7 @@ public void addUseMarker(IntPredicate marker) { useMarkers.add(marker); }
             retireId(id);
         } else {
             keyMap.removeId(id);
-locations.setEntry(id, 0);
+            locations.setEntry(id, 0);
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.slicerelay.store.rows;
 
+import static dev.slicerelay.store.rows.KeyIndex.NOT_FOUND;
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
@@ -14,9 +17,6 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
-import static dev.slicerelay.store.rows.KeyIndex.NOT_FOUND;
 
 /**
  * Allocates the dense ids of a {@link KeyIndex} and finds them by key.
@@ -110,7 +110,9 @@ final class KeyMap {
     private int findOffset(long integer) {
         long offset = integer - rangeStart.get();
         long length = Math.min(Integer.MAX_VALUE, MIN_RANGE_LENGTH + MAX_VALUES_PER_ID * idLimit.get());
-        return hasRange.get() != 0 && integer != NOT_INTEGER && offset >= 0 && offset < length ? (int) offset : NOT_FOUND;
+        return hasRange.get() != 0 && integer != NOT_INTEGER && offset >= 0 && offset < length
+                ? (int) offset
+                : NOT_FOUND;
     }
 
     private int findInRange(long integer) {
@@ -150,7 +152,8 @@ final class KeyMap {
         return ids;
     }
 
-    private void findHashedIds(List<byte @Nullable []> keys, long[] integers, int[] ids, Consumer<int[]> recordPrefetcher) {
+    private void findHashedIds(
+            List<byte @Nullable []> keys, long[] integers, int[] ids, Consumer<int[]> recordPrefetcher) {
         int[] indexes = new int[ids.length];
         long[] hashes = new long[ids.length];
         int count = 0;
@@ -170,7 +173,8 @@ final class KeyMap {
         for (int item = 0; item < count; item++) {
             byte[] key = requireNonNull(keys.get(indexes[item]));
             // Siblings are usually adjacent, which saves their look-ups.
-            boolean isRepeated = item > 0 && hashes[item] == hashes[item - 1] && Arrays.equals(key, keys.get(indexes[item - 1]));
+            boolean isRepeated =
+                    item > 0 && hashes[item] == hashes[item - 1] && Arrays.equals(key, keys.get(indexes[item - 1]));
             ids[indexes[item]] = isRepeated ? ids[indexes[item - 1]] : confirmId(key, hashes[item], nodes[item]);
         }
     }

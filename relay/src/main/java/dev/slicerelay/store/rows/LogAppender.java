@@ -1,12 +1,13 @@
 package dev.slicerelay.store.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Appends frames to the image log through a buffer, in segments that no other appender writes. Not thread-safe. */
 final class LogAppender implements AutoCloseable {

@@ -1,5 +1,7 @@
 package dev.slicerelay.store.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,7 +19,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Packs the groups whose rows have changed into new blocks, and keeps the log's garbage at about a fifth of its live size by copying the
@@ -117,7 +118,8 @@ public final class LogCompactor implements AutoCloseable {
 
     private void markCompacted(LogSegment segment, long horizon) {
         if (segment.liveBytes != 0) {
-            throw new IllegalStateException(segment.path + " has " + segment.liveBytes + " live bytes after its compaction, expected 0");
+            throw new IllegalStateException(
+                    segment.path + " has " + segment.liveBytes + " live bytes after its compaction, expected 0");
         }
         segment.lastNeededHorizon = horizon;
         compactedSegments.add(segment);
@@ -133,9 +135,10 @@ public final class LogCompactor implements AutoCloseable {
             int item = (int) scan.frames.getLong(element + 1);
             KeyIndex index = indexesByOwner.get(owner);
             if (index != null
-                    && address == (scan.segment.holdsBlocks
-                            ? index.locations.getBlockAddress(item)
-                            : index.locations.getEntry(item) & RowLocations.ADDRESS_MASK)) {
+                    && address
+                            == (scan.segment.holdsBlocks
+                                    ? index.locations.getBlockAddress(item)
+                                    : index.locations.getEntry(item) & RowLocations.ADDRESS_MASK)) {
                 next.moves.add(new CompactionJob.OwnedFrame(address, owner, item));
             }
         }
@@ -179,11 +182,13 @@ public final class LogCompactor implements AutoCloseable {
     }
 
     private long computeExcessBytes() {
-        return listClosedSegments().mapToLong(LogCompactor::getGarbageBytes).sum() - log.computeLiveBytes() / LIVE_BYTES_PER_GARBAGE_BYTE;
+        return listClosedSegments().mapToLong(LogCompactor::getGarbageBytes).sum()
+                - log.computeLiveBytes() / LIVE_BYTES_PER_GARBAGE_BYTE;
     }
 
     private Stream<LogSegment> listClosedSegments() {
-        return log.getSegments().stream().filter(segment -> !segment.isOpen && segment.lastNeededHorizon == Long.MAX_VALUE);
+        return log.getSegments().stream()
+                .filter(segment -> !segment.isOpen && segment.lastNeededHorizon == Long.MAX_VALUE);
     }
 
     private static long getGarbageBytes(LogSegment segment) {

@@ -79,15 +79,17 @@ final class LogSegment implements AutoCloseable {
                 directory.resolve(ImageLog.FILE_PREFIX + number).toFile(), "rw")) {
             file.setLength(capacity);
         }
-        LogSegment segment = new LogSegment(directory, number, holdsBlocks, ThreadLocalRandom.current().nextLong(), capacity);
+        LogSegment segment = new LogSegment(
+                directory, number, holdsBlocks, ThreadLocalRandom.current().nextLong(), capacity);
         segment.isOpen = true;
         return segment;
     }
 
     /** Opens the segment that {@link #writeState} described. */
     static LogSegment readState(Path directory, ByteReader input) throws IOException {
-        LogSegment segment = new LogSegment(
-                directory, (int) input.readVarint(), input.readBoolean(), input.readFixedLong(), (int) input.readVarint());
+        LogSegment segment =
+                new LogSegment(directory, (int) input.readVarint(), input.readBoolean(), input.readFixedLong(), (int)
+                        input.readVarint());
         segment.writtenBytes = segment.getCapacity();
         segment.liveBytes = input.readSigned();
         return segment;
@@ -144,7 +146,8 @@ final class LogSegment implements AutoCloseable {
         // The sum only keeps the compiler from removing the load.
         if (System.nanoTime() - startNanos + lastByte > MIN_DISK_READ_NANOS) {
             boolean isSequential = offset >= readAheadStart && offset <= readAheadEnd + 4 * PAGE_BYTES;
-            int extraBytes = isSequential ? Math.clamp(2L * (readAheadEnd - readAheadStart), 0, MAX_READ_AHEAD_BYTES) : 0;
+            int extraBytes =
+                    isSequential ? Math.clamp(2L * (readAheadEnd - readAheadStart), 0, MAX_READ_AHEAD_BYTES) : 0;
             readAheadStart = offset;
             readAheadEnd = offset + frameBytes + extraBytes;
             startRead(offset, frameBytes + extraBytes);

@@ -43,7 +43,8 @@ final class MappingAdvice {
     static void startRead(MemorySegment mapping, long start, long end) {
         for (int pageSize : PAGE_SIZES) {
             long alignedStart = start & -pageSize;
-            if (callFunction(mapping.asSlice(alignedStart, Math.min(end, mapping.byteSize()) - alignedStart), WILL_NEED)) {
+            if (callFunction(
+                    mapping.asSlice(alignedStart, Math.min(end, mapping.byteSize()) - alignedStart), WILL_NEED)) {
                 return;
             }
         }

@@ -28,7 +28,9 @@ public final class RowCursor {
     /** Returns the version at {@code address}, which is valid until the next call. */
     public Row readRow(long address) {
         PackedBlock current = findBlock(address);
-        return current == null ? imageReader.wrap(images.readImage(address)) : packedRow.wrap(current, findRank(current, address));
+        return current == null
+                ? imageReader.wrap(images.readImage(address))
+                : packedRow.wrap(current, findRank(current, address));
     }
 
     /** As {@link RowImages#findBlock}. */

@@ -1,9 +1,8 @@
 package dev.slicerelay.store.rows;
 
 import dev.slicerelay.store.blocks.PackedBlock;
-import org.jspecify.annotations.Nullable;
-
 import dev.slicerelay.store.memory.Prefetcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable row versions by address. Thread-safe and lock-free. An address stays readable until the horizons at which

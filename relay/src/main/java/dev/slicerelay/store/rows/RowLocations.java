@@ -1,19 +1,18 @@
 package dev.slicerelay.store.rows;
 
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import static dev.slicerelay.store.blocks.PackedBlock.GROUP_SHIFT;
+import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
 
 import dev.slicerelay.store.memory.BlockAllocator;
 import dev.slicerelay.store.memory.BlockHeap;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.LogAppender.Frame;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-
-import static dev.slicerelay.store.blocks.PackedBlock.GROUP_SHIFT;
-import static dev.slicerelay.store.blocks.PackedBlock.MAX_ROW_COUNT;
-import dev.slicerelay.store.rows.LogAppender.Frame;
 
 /**
  * The <em>entry</em> of each id of a {@link KeyIndex}: flags and an address, or 0 for a free id. It also keeps the log's count of
@@ -82,7 +81,9 @@ final class RowLocations {
         long entry = (listedRows & bit) != 0
                 ? lists.getLong(getInt(group, LIST_INT), Long.bitCount(listedRows & (bit - 1)))
                 : getImpliedEntry(group, bit);
-        return Addresses.isInBlock(entry) ? entry | getLong(group, BLOCK_ADDRESS) | Addresses.getGroupOffset(id) : entry;
+        return Addresses.isInBlock(entry)
+                ? entry | getLong(group, BLOCK_ADDRESS) | Addresses.getGroupOffset(id)
+                : entry;
     }
 
     private long getImpliedEntry(int group, long bit) {
@@ -193,7 +194,10 @@ final class RowLocations {
         if (count <= 0) {
             return IntArrays.EMPTY_ARRAY;
         }
-        int[] taken = IntStream.generate(staleGroups::removeFirstInt).limit(count).filter(group -> group < completeGroupCount).toArray();
+        int[] taken = IntStream.generate(staleGroups::removeFirstInt)
+                .limit(count)
+                .filter(group -> group < completeGroupCount)
+                .toArray();
         for (int group : taken) {
             setInt(group, SIZES_INT, getInt(group, SIZES_INT) - getStaleCount(group));
         }

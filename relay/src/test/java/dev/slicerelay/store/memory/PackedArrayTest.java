@@ -1,5 +1,7 @@
 package dev.slicerelay.store.memory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.locks.ReentrantLock;
@@ -7,7 +9,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PackedArrayTest {
     private static final int LENGTH = 60 * PackedArray.PAGE_LENGTH + 7;
@@ -39,21 +40,28 @@ class PackedArrayTest {
 
             int[] copy = new int[LENGTH - start];
             array.copyInts(start, copy.length, copy);
-            assertThat(Arrays.mismatch(copy, Arrays.copyOfRange(expected, start, LENGTH))).isEqualTo(-1);
-            assertThat(Arrays.mismatch(IntStream.range(0, LENGTH).map(array::getInt).toArray(), expected)).isEqualTo(-1);
+            assertThat(Arrays.mismatch(copy, Arrays.copyOfRange(expected, start, LENGTH)))
+                    .isEqualTo(-1);
+            assertThat(Arrays.mismatch(
+                            IntStream.range(0, LENGTH).map(array::getInt).toArray(), expected))
+                    .isEqualTo(-1);
             checkSearch(expected, random);
         }
     }
 
     private void checkSearch(int[] expected, Random random) {
         for (int page = 0; page < LENGTH / PackedArray.PAGE_LENGTH; page++) {
-            int[] values = Arrays.copyOfRange(expected, page * PackedArray.PAGE_LENGTH, (page + 1) * PackedArray.PAGE_LENGTH);
+            int[] values =
+                    Arrays.copyOfRange(expected, page * PackedArray.PAGE_LENGTH, (page + 1) * PackedArray.PAGE_LENGTH);
             int member = values[random.nextBoolean() ? values.length - 1 : random.nextInt(values.length)];
             int maximum = Arrays.stream(values).max().orElseThrow();
-            assertThat(array.mayContainValue(page, member, -1, Integer.MAX_VALUE)).isTrue();
-            assertThat(array.mayContainValue(page, -1, member, Integer.MAX_VALUE)).isTrue();
+            assertThat(array.mayContainValue(page, member, -1, Integer.MAX_VALUE))
+                    .isTrue();
+            assertThat(array.mayContainValue(page, -1, member, Integer.MAX_VALUE))
+                    .isTrue();
             assertThat(array.mayContainValue(page, -1, -1, maximum)).isTrue();
-            assertThat(array.isConstantPage(page) && Arrays.stream(values).anyMatch(value -> value != member)).isFalse();
+            assertThat(array.isConstantPage(page) && Arrays.stream(values).anyMatch(value -> value != member))
+                    .isFalse();
         }
     }
 
@@ -65,7 +73,9 @@ class PackedArrayTest {
         int zeroPercent = random.nextBoolean() ? 0 : random.nextInt(101);
         return index -> random.nextInt(100) < zeroPercent
                 ? 0
-                : random.nextInt(100) < outlierPercent ? random.nextInt() : (int) (base + (long) (slope * index) + random.nextLong(noise));
+                : random.nextInt(100) < outlierPercent
+                        ? random.nextInt()
+                        : (int) (base + (long) (slope * index) + random.nextLong(noise));
     }
 
     @Test
@@ -81,7 +91,9 @@ class PackedArrayTest {
                     array.setInt(index, base + (index * 7 + offset) % 31);
                 }
             });
-            assertThat(IntStream.range(0, LENGTH).filter(index -> array.getInt(index) != base + (index * 7 + offset) % 31)).isEmpty();
+            assertThat(IntStream.range(0, LENGTH)
+                            .filter(index -> array.getInt(index) != base + (index * 7 + offset) % 31))
+                    .isEmpty();
             heap.packPages(Integer.MAX_VALUE, new ReentrantLock());
         }
     }

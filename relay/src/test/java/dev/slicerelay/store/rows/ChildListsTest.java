@@ -1,9 +1,8 @@
 package dev.slicerelay.store.rows;
 
-import dev.slicerelay.store.memory.PackedHeap;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.store.memory.PackedHeap;
 import dev.slicerelay.store.memory.PagedMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +23,8 @@ class ChildListsTest {
         List<List<Integer>> expected =
                 Stream.<List<Integer>>generate(ArrayList::new).limit(valueCount).toList();
         Map<Integer, Integer> valuesByChild = new HashMap<>();
-        try (PagedMemory shared = new PagedMemory(); PagedMemory memory = new PagedMemory(new PackedHeap(shared))) {
+        try (PagedMemory shared = new PagedMemory();
+                PagedMemory memory = new PagedMemory(new PackedHeap(shared))) {
             ChildLists lists = new ChildLists(memory);
             for (int step = 0; step < 20_000; step++) {
                 Integer child = random.nextInt(CHILD_COUNT);
