@@ -4,6 +4,7 @@ import { renderPlot } from './plot.js';
 import { describeActivity, formatOfficeState, getLagSeverity, getOfficeSeverity, getStateSeverity } from './states.js';
 
 const INITIAL_ROW_COUNT = 50;
+const ID_COLLATOR = new Intl.Collator('en', { numeric: true });
 const SEVERITY_LABELS = {
   bad: 'not receiving',
   warning: 'degraded',
@@ -42,12 +43,12 @@ const OFFICE_COLUMNS = [
   ['Detail', describeActivity],
 ];
 
-function renderFigures({ source, relays, offices }) {
+function renderFigures({ summary, source, relays, offices }) {
   const expected = offices.filter((office) => office.state !== 'revoked');
   const connected = expected.filter((office) => office.connected);
   const missingCount = expected.length - connected.length;
   const readyCount = relays.filter((relay) => relay.state === 'ready').length;
-  const worstLagMillis = Math.max(0, ...expected.map((office) => (office.running ? office.lagMillis : 0)));
+  const runningLagMillis = expected.reduce((lag, office) => Math.max(lag, office.running ? office.lagMillis : 0), 0);
   const sumProperty = (property) => expected.reduce((sum, office) => sum + office[property], 0);
   const oldest = source.oldestTransaction;
   setContent(
@@ -58,7 +59,12 @@ function renderFigures({ source, relays, offices }) {
       `${formatNumber(missingCount)} not connected`,
       missingCount > 0 ? 'warning' : '',
     ),
-    createFigure('Worst lag', formatMillis(worstLagMillis), 'of running offices', getLagSeverity(worstLagMillis)),
+    createFigure(
+      'Worst lag',
+      formatMillis(summary.worstLagMillis),
+      `${formatMillis(runningLagMillis)} among running offices`,
+      getLagSeverity(summary.worstLagMillis),
+    ),
     createFigure(
       'Parked rows',
       formatNumber(sumProperty('parkedCount')),
@@ -115,8 +121,16 @@ function searchOffices(offices, query) {
   ];
 }
 
+/** Orders offices by severity. Current ones are in the order of their ids, which small changes of lag do not disturb. */
+function sortOffices(offices) {
+  const groups = Map.groupBy(offices, getOfficeSeverity);
+  groups.get('good')?.sort((first, second) => ID_COLLATOR.compare(first.office, second.office));
+  return Object.keys(SEVERITY_LABELS).flatMap((severity) => groups.get(severity) ?? []);
+}
+
 function renderOffices(offices, showAll) {
-  const matches = searchOffices(offices, getElement('search').value.trim().toLowerCase());
+  const focusedLink = getElement('offices').querySelector('a:focus');
+  const matches = searchOffices(sortOffices(offices), getElement('search').value.trim().toLowerCase());
   const rows = showAll ? matches : matches.slice(0, INITIAL_ROW_COUNT);
   setContent(
     'office-legend',
@@ -146,6 +160,11 @@ function renderOffices(offices, showAll) {
         : 'No office matches.',
     ),
   );
+  if (focusedLink && !focusedLink.isConnected) {
+    [...getElement('offices').querySelectorAll('a')]
+      .find((link) => link.href === focusedLink.href)
+      ?.focus({ preventScroll: true });
+  }
   setContent('show-all', `Show all ${formatCount(matches.length, 'office')}`);
   getElement('show-all').hidden = rows.length === matches.length;
 }

@@ -3,6 +3,7 @@ import { createElement, createError, createNote, getElement, setContent } from '
 import { renderFleetPage } from './fleet.js';
 import { formatCount, formatMillis, formatState, formatTime } from './format.js';
 import { clearRowData, renderOfficePage, retryFailedPanels } from './office.js';
+import { restoreScrollPosition } from './scroll.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const REFRESH_TIMEOUT_MILLIS = 10_000;
@@ -13,14 +14,11 @@ let view = { confidential: false, signedIn: false, fleet: null, samples: [] };
 /** Why the page shows outdated values, or an empty string. */
 let failure = '';
 let refreshCount = 0;
-/** What the tab keeps through a reload, with the scroll position of each page by its URL fragment. */
-const pageState = { search: '', showAll: false, scrollY: {}, ...JSON.parse(sessionStorage.getItem(PAGE_STATE_KEY)) };
-/** The URL fragment of the page that is rendered, or null. */
-let renderedHash = null;
+/** What the tab keeps through a reload. */
+const pageState = { search: '', showAll: false, ...JSON.parse(sessionStorage.getItem(PAGE_STATE_KEY)) };
 
 function savePageState() {
   pageState.search = getElement('search').value;
-  if (renderedHash !== null) pageState.scrollY = { '': pageState.scrollY[''], [renderedHash]: scrollY };
   sessionStorage.setItem(PAGE_STATE_KEY, JSON.stringify(pageState));
 }
 
@@ -41,13 +39,24 @@ function createPendingMessage({ ageMillis, relays }) {
   );
 }
 
+function createPauseMessage(offices) {
+  const pausedCount = offices.filter((office) => office.pauseReason).length;
+  if (pausedCount === 0) return '';
+  return createElement(
+    'p',
+    { class: 'message warning' },
+    `Deliveries to ${formatCount(pausedCount, 'office')} are paused. To continue, run: slicerelay resume`,
+  );
+}
+
 function createMessages() {
   if (failure) return [createError(failure)];
   if (!view.fleet) return [];
-  const { problems, warnings, pendingDefinition } = view.fleet;
+  const { problems, warnings, pendingDefinition, offices } = view.fleet;
   const omittedCount = warnings.length - MAX_WARNING_COUNT;
   return [
     ...problems.map(createError),
+    createPauseMessage(offices),
     pendingDefinition ? createPendingMessage(pendingDefinition) : '',
     ...warnings.slice(0, MAX_WARNING_COUNT).map(createWarning),
     omittedCount > 0 ? createNote(`${formatCount(omittedCount, 'more warning')}: see slicerelay status`) : '',
@@ -71,10 +80,7 @@ function renderPage() {
   if (!view.fleet) return;
   if (officeId === null) renderFleetPage(view, pageState.showAll);
   else renderOfficePage(view, officeId);
-  if (location.hash !== renderedHash) {
-    renderedHash = location.hash;
-    scrollTo(0, pageState.scrollY[renderedHash] ?? 0);
-  }
+  restoreScrollPosition();
 }
 
 /** Reloads the fleet, and returns the relay's answer, or null if there is none. */
@@ -145,7 +151,5 @@ getElement('show-all').addEventListener('click', () => {
 addEventListener('hashchange', renderPage);
 addEventListener('resize', renderPage);
 addEventListener('pagehide', savePageState);
-// The browser would restore the position before the page has its content.
-history.scrollRestoration = 'manual';
 getElement('search').value = pageState.search;
 refreshPeriodically();

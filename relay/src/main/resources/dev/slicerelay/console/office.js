@@ -22,6 +22,8 @@ const panels = [ledgerPanel, exceptionPanel, explanationPanel];
 
 /** The office whose row data is shown, or null. */
 let shownOfficeId = null;
+/** The URL fragment whose question is shown, or null. */
+let shownQuestionHash = null;
 
 function createLedger(ledger) {
   setContent('table-names', ...ledger.tables.map(({ table }) => createElement('option', { value: table })));
@@ -36,9 +38,9 @@ function createException(root) {
   explainButton.addEventListener('click', () => {
     const form = getElement('explain-form');
     form.elements.table.value = root.table;
-    form.elements.key.value = root.key;
+    // The form drops surrounding spaces unless they are quoted.
+    form.elements.key.value = root.key.replace(/[^,"]*\s$/, '"$&"');
     form.requestSubmit();
-    form.scrollIntoView({ block: 'nearest' });
   });
   const dependents = root.dependents.join(', ') + (root.dependentCount > root.dependents.length ? ', …' : '');
   return createElement(
@@ -74,6 +76,7 @@ function createExplanation({ inSlice, lines, state, detail }) {
 /** Removes all row data from the page. */
 export function clearRowData() {
   shownOfficeId = null;
+  shownQuestionHash = null;
   for (const panel of panels) panel.clearContent();
   getElement('explain-form').reset();
 }
@@ -82,12 +85,24 @@ export function retryFailedPanels() {
   for (const panel of panels) panel.retryIfFailed();
 }
 
+/** Shows the question in the URL and its answer. The promise resolves once the answer has loaded. */
+async function showQuestion() {
+  shownQuestionHash = location.hash;
+  const { table = '', key = '' } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const { elements } = getElement('explain-form');
+  elements.table.value = table;
+  elements.key.value = key;
+  if (table) await explanationPanel.showQuery({ office: shownOfficeId, table, key });
+  else explanationPanel.clearContent();
+}
+
 function renderRowData(office, source) {
   if (office.office !== shownOfficeId) {
     clearRowData();
     shownOfficeId = office.office;
     for (const panel of [ledgerPanel, exceptionPanel]) panel.showQuery({ office: shownOfficeId });
   }
+  if (location.hash !== shownQuestionHash) showQuestion();
   const ledgerVersion = [office.exceptionListId, office.state, office.position.horizon].join();
   exceptionPanel.refreshContent(office.exceptionListId);
   ledgerPanel.refreshContent(ledgerVersion);
@@ -131,7 +146,10 @@ export function renderOfficePage({ fleet, signedIn }, officeId) {
   if (signedIn) renderRowData(office, fleet.source);
 }
 
-getElement('explain-form').addEventListener('submit', (event) => {
+getElement('explain-form').addEventListener('submit', async (event) => {
   event.preventDefault();
-  explanationPanel.showQuery({ office: shownOfficeId, ...Object.fromEntries(new FormData(event.target)) });
+  const { table, key } = event.target.elements;
+  location.hash = new URLSearchParams({ office: shownOfficeId, table: table.value.trim(), key: key.value.trim() });
+  await showQuestion();
+  event.target.closest('section').scrollIntoView({ block: 'nearest' });
 });

@@ -24,11 +24,11 @@ export class Panel {
     this.#element.replaceChildren();
   }
 
-  /** Replaces the content by the answer for the given parameters. */
+  /** Replaces the content by the answer for the given parameters. The promise resolves once that has loaded. */
   showQuery(parameters) {
     this.#query = { parameters, version: null, json: '', nextLoadMillis: 0 };
     this.#element.replaceChildren(createNote('Loading.'));
-    this.#loadContent(this.#query);
+    return this.#loadContent(this.#query);
   }
 
   /** Repeats the query if it failed, or if the version differs from that of the last request. */

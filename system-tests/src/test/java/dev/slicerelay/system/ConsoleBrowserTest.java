@@ -38,6 +38,7 @@ final class ConsoleBrowserTest {
             assertThat(browser.driver().getPageSource()).doesNotContain("onerror");
             signIn(browser);
             checkOfficePage(browser);
+            checkQuestionIsKept(browser);
 
             office.getDatabase().execute(formatRefusingTrigger("refuse_again", "another reason"));
             office.getDatabase().execute("DROP TRIGGER refuse_kind");
@@ -60,11 +61,40 @@ final class ConsoleBrowserTest {
         }
     }
 
+    private static void checkQuestionIsKept(Browser browser) {
+        browser.setViewport(1360, 400);
+        browser.findElement("[name=table]").sendKeys(Keys.chord(Keys.CONTROL, "a"), " kind ");
+        browser.findElement("[name=key]").sendKeys(Keys.chord(Keys.CONTROL, "a"), " 1 \n");
+        browser.waitForText("#explanation", "in the slice, parked");
+        assertThat(browser.driver().getCurrentUrl()).endsWith("#office=2&table=kind&key=1");
+        assertThat(browser.evaluateNumber("document.getElementById('explanation').getBoundingClientRect().bottom"))
+                .isLessThanOrEqualTo(400);
+        long scrollY = browser.evaluateNumber("scrollY");
+
+        browser.driver().navigate().refresh();
+        awaitQuestion(browser, scrollY);
+        browser.driver().executeScript("document.querySelector('h1 a').click()");
+        browser.waitForText("#fleet-figures", "Worst lag");
+        browser.driver().navigate().back();
+        awaitQuestion(browser, scrollY);
+        browser.setViewport(1360, 1100);
+    }
+
+    private static void awaitQuestion(Browser browser, long expectedScrollY) {
+        browser.waitForText("#explanation", "in the slice, parked");
+        assertThat(browser.findElement("[name=table]").getDomProperty("value")).isEqualTo("kind");
+        await().atMost(ClusterFixture.TIMEOUT)
+                .until(() -> Math.abs(browser.evaluateNumber("scrollY") - expectedScrollY) <= 1);
+    }
+
     private void checkPauseAndPendingDefinition(Browser browser) throws IOException {
         browser.findElement("h1 a").click();
+        // Office 2 is stopped and lacks a change.
+        browser.waitForText("#fleet-figures section:nth-child(2) .warning", " s");
         cluster.runHelperCommand("pause", "--office", "1").requireSuccess();
         enterSearch(browser, "paused");
         browser.waitForText("#offices tbody", "1", "paused");
+        browser.waitForText("#problems", "Deliveries to 1 office are paused");
 
         ActivationTest.suppressActivation(fixture.getSource());
         fixture.installRules(
