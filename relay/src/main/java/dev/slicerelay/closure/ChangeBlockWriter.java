@@ -5,18 +5,22 @@ import static dev.slicerelay.closure.ChangeSet.BLOCK_SIZE;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SetDelta;
+import dev.slicerelay.store.sets.SlotWords;
+import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** Encodes consecutive blocks of a {@link ChangeSet}, for one thread. Offsets are relative until {@link #copyBlocks}. */
 final class ChangeBlockWriter {
+    private static final int GROUP_TABLE_BITS = 7;
+
     private final OfficeSets sets;
     private final int slotLimit;
+    private final SetDelta delta;
     private final Prefetcher prefetcher;
     private final LongArrayList output = new LongArrayList();
     private final LongArrayList descriptors = new LongArrayList();
-    private final int[] entryCounts;
-
     private final long[][] fields = new long[ChangeSet.FIELD_COUNT][BLOCK_SIZE];
 
     /** What the masks depend on: each entry's old set, then each one's new set, then 1 for each with a new version. */
@@ -25,25 +29,22 @@ final class ChangeBlockWriter {
     private final int[] previousMaskInputs = new int[maskInputs.length];
     private int entryCount;
 
-    private final long[] oldWords;
-    private final long[] newWords;
+    /** A hash table of the masks of the entries that have equal inputs. */
+    private final long[] groupTable = new long[1 << GROUP_TABLE_BITS];
 
-    /** A 64 by 64 bit matrix for each word of a set. It has a row for each entry, and after its transposition for each slot. */
-    private final long[] beforeMasks;
+    private final SlotMapWriter losses;
+    private final SlotMapWriter gains;
+    private final SlotMapWriter updates;
+    private final long[] descriptor = new long[ChangeSet.DESCRIPTOR_LENGTH];
 
-    private final long[] afterMasks;
-    private int beforeOffset = -1;
-    private int afterOffset = -1;
-
-    ChangeBlockWriter(OfficeSets sets, int slotLimit, Prefetcher prefetcher) {
+    ChangeBlockWriter(OfficeSets sets, int slotLimit, Worker worker) {
         this.sets = sets;
         this.slotLimit = slotLimit;
-        this.prefetcher = prefetcher;
-        entryCounts = new int[slotLimit];
-        oldWords = new long[Math.ceilDiv(slotLimit, Long.SIZE)];
-        newWords = new long[oldWords.length];
-        beforeMasks = new long[oldWords.length * BLOCK_SIZE];
-        afterMasks = new long[beforeMasks.length];
+        delta = worker.delta();
+        prefetcher = worker.prefetcher();
+        losses = new SlotMapWriter(slotLimit, output);
+        gains = new SlotMapWriter(slotLimit, output);
+        updates = new SlotMapWriter(slotLimit, output);
     }
 
     void addEntry(long packedRow, long oldAddress, long newAddress, int oldSet, int newSet) {
@@ -58,109 +59,90 @@ final class ChangeBlockWriter {
 
     void finishBlock() {
         if (descriptors.isEmpty() || !Arrays.equals(maskInputs, previousMaskInputs)) {
-            computeMasks();
-            beforeOffset = writeMasks(beforeMasks, beforeOffset);
-            afterOffset = Arrays.equals(beforeMasks, afterMasks) ? beforeOffset : writeMasks(afterMasks, afterOffset);
+            addGroups();
+            descriptor[ChangeSet.OFFICE_CHANGE_COUNT] =
+                    losses.getOfficeChangeCount() + gains.getOfficeChangeCount() + updates.getOfficeChangeCount();
+            descriptor[ChangeSet.LOSSES] = losses.finishMap();
+            descriptor[ChangeSet.GAINS] = gains.finishMap();
+            descriptor[ChangeSet.UPDATES] = updates.finishMap();
             System.arraycopy(maskInputs, 0, previousMaskInputs, 0, maskInputs.length);
         }
-        descriptors.add(beforeOffset);
-        descriptors.add(afterOffset);
-        descriptors.add(writeFields());
-        descriptors.add(countOfficeChanges());
+        descriptor[ChangeSet.FIELDS_OFFSET] = writeFields();
+        descriptors.addElements(descriptors.size(), descriptor);
         Arrays.fill(maskInputs, OfficeSets.EMPTY);
         entryCount = 0;
     }
 
-    /** Appends the blocks to {@code words}, describes them from {@code firstBlock} on, and adds each slot's entry count. */
-    void copyBlocks(SpillArray words, long[] allDescriptors, int firstBlock, long[] allEntryCounts) {
+    /** Appends the blocks to {@code words}, and describes them from {@code firstBlock} on. */
+    void copyBlocks(SpillArray words, long[] allDescriptors, int firstBlock) {
         long offset = words.addAll(output);
         for (int index = 0; index < descriptors.size(); index++) {
-            boolean isOffset = index % ChangeSet.DESCRIPTOR_LENGTH != ChangeSet.OFFICE_CHANGE_COUNT;
-            allDescriptors[firstBlock * ChangeSet.DESCRIPTOR_LENGTH + index] =
-                    descriptors.getLong(index) + (isOffset ? offset : 0);
-        }
-        for (int slot = 0; slot < slotLimit; slot++) {
-            allEntryCounts[slot] += entryCounts[slot];
+            long value = descriptors.getLong(index);
+            boolean isOffset =
+                    index % ChangeSet.DESCRIPTOR_LENGTH != ChangeSet.OFFICE_CHANGE_COUNT && value != SlotMaps.EMPTY;
+            allDescriptors[firstBlock * ChangeSet.DESCRIPTOR_LENGTH + index] = value + (isOffset ? offset : 0);
         }
     }
 
-    private void computeMasks() {
+    private void addGroups() {
         sets.prefetchSets(prefetcher.startAt(maskInputs, 0, 2 * BLOCK_SIZE));
-        for (int entry = 0; entry < BLOCK_SIZE; entry++) {
-            sets.copyWords(maskInputs[entry], oldWords);
-            sets.copyWords(maskInputs[BLOCK_SIZE + entry], newWords);
-            // Without a new version, an office that keeps the row sees no change.
-            long sameVersion = maskInputs[2 * BLOCK_SIZE + entry] - 1L;
-            for (int word = 0; word < oldWords.length; word++) {
-                long unchanged = oldWords[word] & newWords[word] & sameVersion;
-                beforeMasks[word * BLOCK_SIZE + entry] = oldWords[word] ^ unchanged;
-                afterMasks[word * BLOCK_SIZE + entry] = newWords[word] ^ unchanged;
-            }
+        for (int entry = 0; entry < entryCount; entry++) {
+            groupTable[findGroup(entry)] |= 1L << entry;
         }
-        for (int start = 0; start < beforeMasks.length; start += BLOCK_SIZE) {
-            transposeMatrix(beforeMasks, start);
-            transposeMatrix(afterMasks, start);
+        for (long remaining = -1L >>> -entryCount; remaining != 0; ) {
+            int entry = Long.numberOfTrailingZeros(remaining);
+            long mask = groupTable[findGroup(entry)];
+            remaining &= ~mask;
+            addGroup(mask, maskInputs[entry], maskInputs[BLOCK_SIZE + entry], maskInputs[2 * BLOCK_SIZE + entry] != 0);
         }
+        Arrays.fill(groupTable, 0);
     }
 
-    /** Swaps the off-diagonal quadrants of the matrix at {@code start}, then those of each quadrant, and so on. */
-    private static void transposeMatrix(long[] rows, int start) {
-        long union = 0;
-        for (int row = start; row < start + BLOCK_SIZE; row++) {
-            union |= rows[row];
+    private int findGroup(int entry) {
+        int index = ((31 * maskInputs[entry] + maskInputs[BLOCK_SIZE + entry]) * 0x9E3779B1) >>> -GROUP_TABLE_BITS;
+        while (groupTable[index] != 0 && !hasEqualInputs(entry, Long.numberOfTrailingZeros(groupTable[index]))) {
+            index = (index + 1) % groupTable.length;
         }
-        long lowColumns = 0xFFFF_FFFFL;
-        for (int half = BLOCK_SIZE / 2; half > 0 && union != 0; half /= 2) {
-            for (int pair = 0; pair < BLOCK_SIZE / 2; pair++) {
-                int upper = start + pair + (pair & -half);
-                long difference = ((rows[upper] >>> half) ^ rows[upper + half]) & lowColumns;
-                rows[upper] ^= difference << half;
-                rows[upper + half] ^= difference;
-            }
-            lowColumns ^= lowColumns << (half / 2);
-        }
+        return index;
     }
 
-    /** Returns the offset of a slot map of {@code masks}, which is {@code previousOffset} if that map is equal. */
-    private int writeMasks(long[] masks, int previousOffset) {
-        int offset = output.size();
-        writeSlotMap(masks, slotLimit, output);
-        long[] words = output.elements();
-        int length = output.size() - offset;
-        if (previousOffset >= 0
-                && Arrays.equals(words, previousOffset, previousOffset + length, words, offset, offset + length)) {
-            output.size(offset);
-            return previousOffset;
-        }
-        return offset;
+    private boolean hasEqualInputs(int entry, int other) {
+        return maskInputs[entry] == maskInputs[other]
+                && maskInputs[BLOCK_SIZE + entry] == maskInputs[BLOCK_SIZE + other]
+                && maskInputs[2 * BLOCK_SIZE + entry] == maskInputs[2 * BLOCK_SIZE + other];
     }
 
-    /** Appends the slot map of the first {@code slotLimit} elements of {@code values}. */
-    static void writeSlotMap(long[] values, int slotLimit, LongArrayList output) {
-        int offset = output.size();
-        for (int firstSlot = 0; firstSlot < slotLimit; firstSlot += Integer.SIZE) {
-            output.add(0);
-        }
-        for (int firstSlot = 0; firstSlot < slotLimit; firstSlot += Integer.SIZE) {
-            long slots = 0;
-            for (int slot = Math.min(slotLimit, firstSlot + Integer.SIZE) - 1; slot >= firstSlot; slot--) {
-                slots = (slots << 1) | ((values[slot] | -values[slot]) >>> 63);
+    /** Without a new version, an office that keeps the row sees no change. */
+    private void addGroup(long mask, int oldSet, int newSet, boolean hasNewVersion) {
+        if (oldSet == OfficeSets.ALL && newSet == OfficeSets.ALL) {
+            updates.addCommonEntries(hasNewVersion ? mask : 0);
+        } else if (oldSet == OfficeSets.ALL) {
+            addComplement(mask, newSet, losses, hasNewVersion);
+        } else if (newSet == OfficeSets.ALL) {
+            addComplement(mask, oldSet, gains, hasNewVersion);
+        } else {
+            if (oldSet != newSet) {
+                delta.compareSets(oldSet, newSet);
+                losses.addEntries(mask, delta.getLostSlots());
+                gains.addEntries(mask, delta.getGainedSlots());
             }
-            output.set(offset + firstSlot / Integer.SIZE, ((long) (output.size() - offset) << 32) | slots);
-            for (; slots != 0; slots &= slots - 1) {
-                output.add(values[firstSlot + Long.numberOfTrailingZeros(slots)]);
+            if (hasNewVersion) {
+                updates.addEntries(mask, delta.findKeptSlots(oldSet, newSet));
             }
         }
     }
 
-    private int countOfficeChanges() {
-        int total = 0;
-        for (int slot = 0; slot < slotLimit; slot++) {
-            int count = Long.bitCount(beforeMasks[slot] | afterMasks[slot]);
-            entryCounts[slot] += count;
-            total += count;
+    /** Adds entries that all offices outside {@code keptSet} gain or lose. */
+    private void addComplement(long mask, int keptSet, SlotMapWriter moves, boolean hasNewVersion) {
+        if (keptSet == OfficeSets.EMPTY) {
+            moves.addCommonEntries(mask);
+            return;
         }
-        return total;
+        SlotWords keptSlots = delta.findKeptSlots(keptSet, keptSet);
+        moves.addEntries(mask, keptSlots.computeComplement(slotLimit));
+        if (hasNewVersion) {
+            updates.addEntries(mask, keptSlots);
+        }
     }
 
     private int writeFields() {

@@ -1,6 +1,5 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.closure.ChangeSet.Side;
 import dev.slicerelay.store.rows.RowImages;
 
 /** Iterates over the entries of a {@link ChangeSet} that change one office's slice. Not thread-safe. */
@@ -17,7 +16,7 @@ public final class ChangeCursor {
     public ChangeCursor(ChangeSet changes, int slot) {
         this.changes = changes;
         this.slot = slot;
-        moveTo(changes.countEntries(slot) == 0 ? changes.size() : 0);
+        moveTo(changes.mayHaveEntries(slot) ? 0 : changes.size());
     }
 
     /** Moves to the office's first entry from {@code minEntry} on. */
@@ -25,8 +24,9 @@ public final class ChangeCursor {
         for (entry = minEntry; entry < changes.size(); entry = (block + 1) * ChangeSet.BLOCK_SIZE) {
             if (block != entry / ChangeSet.BLOCK_SIZE) {
                 block = entry / ChangeSet.BLOCK_SIZE;
-                beforeMask = changes.getMask(Side.BEFORE, block, slot);
-                afterMask = changes.getMask(Side.AFTER, block, slot);
+                long updates = changes.getMask(ChangeSet.UPDATES, block, slot);
+                beforeMask = updates | changes.getMask(ChangeSet.LOSSES, block, slot);
+                afterMask = updates | changes.getMask(ChangeSet.GAINS, block, slot);
             }
             long remaining = (beforeMask | afterMask) >>> entry;
             if (remaining != 0) {

@@ -5,6 +5,7 @@ import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The net effect of one batch: an entry for each row whose version or office set changed, ordered by {@link Slices#getTableId
@@ -12,24 +13,24 @@ import java.util.BitSet;
  * Immutable and thread-safe. An absent row has the address {@link RowImages#ABSENT}, and a row with unchanged values has
  * equal addresses.
  *
- * <p>Entries form blocks of 64. For each block, an office has two masks of the entries that change its slice: those that it
- * has before the batch, and those that it has after it. An entry in both masks is an update. The masks do not refer to the
- * store's office sets, which can therefore be freed at the commit.
- *
- * <p>The masks of one block and side form a <em>slot map</em>: a word for each 32 slots, with their bitmap in its low half
- * and the relative offset of their values in its high half, followed by the non-zero values. Equal neighboring maps are
- * stored once, so the rows under one list share theirs. Each field of a block's entries is bit-packed relative to a line.
+ * <p>Entries form blocks of 64. For each block, an office has three disjoint masks: the entries that it loses, those that it
+ * gains, and those that it keeps in a new version. The masks do not refer to the store's office sets, which can therefore be
+ * freed at the commit. They are stored as {@link SlotMaps}, and the rows under one list share theirs. Each field of a block's
+ * entries is bit-packed relative to a line.
  */
 public final class ChangeSet {
     public static final int BLOCK_SIZE = Long.SIZE;
     public static final ChangeSet EMPTY =
-            new ChangeSet(SpillArray.EMPTY, new long[0], 0, 0, 0, new int[0], Int2IntMaps.EMPTY_MAP);
+            new ChangeSet(new SlotMaps(SpillArray.EMPTY, 0), new long[0], 0, null, new int[0], Int2IntMaps.EMPTY_MAP);
 
-    /** A block's descriptor starts with the offset of the slot map of each {@link Side}. */
-    static final int FIELDS_OFFSET = 2;
-
-    static final int OFFICE_CHANGE_COUNT = 3;
-    static final int DESCRIPTOR_LENGTH = 4;
+    // A block's descriptor starts with the offset of each slot map.
+    static final int LOSSES = 0;
+    static final int GAINS = 1;
+    static final int UPDATES = 2;
+    static final int MAP_COUNT = 3;
+    static final int FIELDS_OFFSET = 3;
+    static final int OFFICE_CHANGE_COUNT = 4;
+    static final int DESCRIPTOR_LENGTH = 5;
 
     static final int ROW_FIELD = 0;
     static final int OLD_ADDRESS_FIELD = 1;
@@ -44,8 +45,11 @@ public final class ChangeSet {
     private final SpillArray words;
     private final long[] descriptors;
     private final int size;
-    private final int slotLimit;
-    private final long entryCountsOffset;
+    private final SlotMaps maps;
+
+    /** By slot. A batch that is small for the fleet has none, and counts the bits of its masks. */
+    private final int @Nullable [] entryCounts;
+
     private final int[] toggledSlots;
     private final Int2IntMap tableIndexesById;
 
@@ -68,18 +72,17 @@ public final class ChangeSet {
     }
 
     ChangeSet(
-            SpillArray words,
+            SlotMaps maps,
             long[] descriptors,
             int size,
-            int slotLimit,
-            long entryCountsOffset,
+            int @Nullable [] entryCounts,
             int[] toggledSlots,
             Int2IntMap tableIndexesById) {
-        this.words = words;
+        this.maps = maps;
+        words = maps.words();
         this.descriptors = descriptors;
         this.size = size;
-        this.slotLimit = slotLimit;
-        this.entryCountsOffset = entryCountsOffset;
+        this.entryCounts = entryCounts;
         this.toggledSlots = toggledSlots;
         this.tableIndexesById = tableIndexesById;
     }
@@ -98,7 +101,8 @@ public final class ChangeSet {
     }
 
     public long getByteCount() {
-        return Long.BYTES * (words.size() + descriptors.length);
+        return Long.BYTES * (words.size() + descriptors.length)
+                + (entryCounts == null ? 0 : (long) Integer.BYTES * entryCounts.length);
     }
 
     /** Returns the slots of the offices that the batch created or deleted. The entries do not describe their change. */
@@ -158,9 +162,38 @@ public final class ChangeSet {
         return low;
     }
 
-    /** Returns the number of entries that change the office's slice, in constant time. */
+    /** Returns the number of entries that change the office's slice. */
     public int countEntries(int slot) {
-        return (int) readSlotValue(entryCountsOffset, slot);
+        if (entryCounts != null) {
+            return slot >= 0 && slot < entryCounts.length ? entryCounts[slot] : 0;
+        }
+        int count = 0;
+        for (int block = 0; block < getBlockCount(); block++) {
+            count += Long.bitCount(
+                    getMask(LOSSES, block, slot) | getMask(GAINS, block, slot) | getMask(UPDATES, block, slot));
+        }
+        return count;
+    }
+
+    /** Returns false only if no entry changes the office's slice, in constant time. */
+    boolean mayHaveEntries(int slot) {
+        return entryCounts == null || countEntries(slot) > 0;
+    }
+
+    /** Returns the slots of the offices whose slices the entries change. */
+    public BitSet findAffectedSlots() {
+        long[] bitmap = new long[Math.ceilDiv(maps.slotLimit(), Long.SIZE)];
+        for (int slot = 0; entryCounts != null && slot < entryCounts.length; slot++) {
+            bitmap[slot / Long.SIZE] |= (long) Integer.signum(entryCounts[slot]) << slot;
+        }
+        for (int index = 0; entryCounts == null && index < getBlockCount() * MAP_COUNT; index++) {
+            if (maps.addSlots(getMap(index % MAP_COUNT, index / MAP_COUNT), bitmap)) {
+                BitSet allSlots = new BitSet();
+                allSlots.set(0, maps.slotLimit());
+                return allSlots;
+            }
+        }
+        return BitSet.valueOf(bitmap);
     }
 
     /** Returns the number of changes to all offices' slices in the blocks that overlap [fromEntry, toEntry). */
@@ -174,19 +207,27 @@ public final class ChangeSet {
 
     /** Returns the entries of {@code block} that change the office's slice, and that it has on {@code side}. */
     public long getMask(Side side, int block, int slot) {
-        return readSlotValue(getMapOffset(side, block), slot);
+        return getMask(side == Side.BEFORE ? LOSSES : GAINS, block, slot) | getMask(UPDATES, block, slot);
     }
 
-    /** Visits the non-zero results of {@link #getMask} in slot order. */
-    public void scanMasks(Side side, int block, MaskConsumer consumer) {
-        long mapOffset = getMapOffset(side, block);
-        for (int firstSlot = 0; firstSlot < slotLimit; firstSlot += Integer.SIZE) {
-            long header = words.get(mapOffset + firstSlot / Integer.SIZE);
-            long offset = mapOffset + (header >>> 32);
-            for (int slots = (int) header; slots != 0; slots &= slots - 1) {
-                consumer.accept(firstSlot + Integer.numberOfTrailingZeros(slots), words.get(offset++));
-            }
-        }
+    long getMask(int kind, int block, int slot) {
+        return maps.getMask(getMap(kind, block), slot);
+    }
+
+    /** Returns the union of {@link #getMask(Side, int, int)} over all offices. */
+    public long getEntries(Side side, int block) {
+        return getMovedEntries(side, block) | maps.getEntries(getMap(UPDATES, block));
+    }
+
+    /** Returns the entries of {@code block} that some office has on {@code side} and not on the other. */
+    public long getMovedEntries(Side side, int block) {
+        return maps.getEntries(getMap(side == Side.BEFORE ? LOSSES : GAINS, block));
+    }
+
+    /** Visits the offices that gain or lose any of {@code entries}. A slot may come several times, with disjoint masks. */
+    public void scanMoves(int block, long entries, MaskConsumer consumer) {
+        maps.scanMasks(getMap(LOSSES, block), entries, consumer);
+        maps.scanMasks(getMap(GAINS, block), entries, consumer);
     }
 
     /** Returns the office's masks of the entries in [fromEntry, toEntry), with bit 0 for {@code fromEntry}. */
@@ -206,18 +247,8 @@ public final class ChangeSet {
         }
     }
 
-    private long getMapOffset(Side side, int block) {
-        return descriptors[block * DESCRIPTOR_LENGTH + (side == Side.BEFORE ? 0 : 1)];
-    }
-
-    private long readSlotValue(long mapOffset, int slot) {
-        if (slot < 0 || slot >= slotLimit) {
-            return 0;
-        }
-        long header = words.get(mapOffset + slot / Integer.SIZE);
-        int slots = (int) header;
-        int bit = 1 << slot;
-        return (slots & bit) == 0 ? 0 : words.get(mapOffset + (header >>> 32) + Integer.bitCount(slots & (bit - 1)));
+    private long getMap(int kind, int block) {
+        return descriptors[block * DESCRIPTOR_LENGTH + kind];
     }
 
     /**

@@ -1,28 +1,29 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.StoreResources;
+import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the {@link TableChanges} of one batch into its {@link ChangeSet}, on several threads if they are large. */
 final class ChangeSetBuilder {
     private static final int ENTRIES_PER_TASK = 128 * ChangeSet.BLOCK_SIZE;
+    private static final int MAX_COUNTED_SLOTS_PER_ENTRY = 8;
 
     private final List<TableGraph> tables;
     private final StoreResources resources;
     private final int slotLimit;
 
-    /** Its monitor guards it and {@link #entryCounts} while workers run. */
+    /** Its monitor guards it while workers run. */
     private final SpillArray words;
-
-    private final long[] entryCounts;
 
     /** The change set is stored in {@code words}, which the caller closes. */
     ChangeSetBuilder(List<TableGraph> tables, StoreResources resources, int slotLimit, SpillArray words) {
@@ -30,7 +31,6 @@ final class ChangeSetBuilder {
         this.resources = resources;
         this.slotLimit = slotLimit;
         this.words = words;
-        entryCounts = new long[slotLimit];
     }
 
     /** Returns the net changes, and clears those of the tables. */
@@ -55,10 +55,48 @@ final class ChangeSetBuilder {
                             ENTRIES_PER_TASK,
                             (worker, start, end) -> writeBlocks(order, start, end, descriptors, worker));
             touched.forEach(table -> table.changes.clear());
-            LongArrayList counts = new LongArrayList();
-            ChangeBlockWriter.writeSlotMap(entryCounts, slotLimit, counts);
+            SlotMaps maps = new SlotMaps(words, slotLimit);
             return new ChangeSet(
-                    words, descriptors, size, slotLimit, words.addAll(counts), toggledSlots, tableIndexesById);
+                    maps, descriptors, size, countEntries(maps, descriptors, size), toggledSlots, tableIndexesById);
+        }
+    }
+
+    /** Returns each office's number of entries, or null if that array would be large for a batch of this size. */
+    private int @Nullable [] countEntries(SlotMaps maps, long[] descriptors, int size) {
+        if (size <= ChangeSet.BLOCK_SIZE || size < slotLimit / MAX_COUNTED_SLOTS_PER_ENTRY) {
+            return null;
+        }
+        int[] totals = new int[slotLimit];
+        resources.getWorkers().processRanges(size, ENTRIES_PER_TASK, (_, start, end) -> {
+            int[] counts = new int[slotLimit];
+            for (int kind = 0; kind < ChangeSet.MAP_COUNT; kind++) {
+                countEntries(
+                        maps,
+                        descriptors,
+                        kind,
+                        start / ChangeSet.BLOCK_SIZE,
+                        Math.ceilDiv(end, ChangeSet.BLOCK_SIZE),
+                        counts);
+            }
+            synchronized (totals) {
+                Arrays.setAll(totals, slot -> totals[slot] + counts[slot]);
+            }
+        });
+        return totals;
+    }
+
+    /** Reads a map that consecutive blocks share only once. */
+    private static void countEntries(
+            SlotMaps maps, long[] descriptors, int kind, int fromBlock, int toBlock, int[] counts) {
+        int block = fromBlock;
+        while (block < toBlock) {
+            long map = descriptors[block * ChangeSet.DESCRIPTOR_LENGTH + kind];
+            int firstBlock = block;
+            while (block < toBlock && descriptors[block * ChangeSet.DESCRIPTOR_LENGTH + kind] == map) {
+                block++;
+            }
+            int blockCount = block - firstBlock;
+            maps.scanMasks(map, -1L, (slot, mask) -> counts[slot] += blockCount * Long.bitCount(mask));
         }
     }
 
@@ -83,14 +121,26 @@ final class ChangeSetBuilder {
         });
     }
 
-    private static void removeUnchangedRows(TableGraph table, int start, int end, Worker worker) {
+    private void removeUnchangedRows(TableGraph table, int start, int end, Worker worker) {
         TableChanges changes = table.changes;
         IntArrayList unchangedRows = new IntArrayList();
-        for (int index = start; index < end; index++) {
-            int row = changes.getRow(index);
-            if (changes.getOldAddress(index) == table.index.getAddress(row)
-                    && worker.union().hasEqualMembers(changes.getOldSet(index), table.rows.getSet(row))) {
-                unchangedRows.add(row);
+        int[] rows = new int[Prefetcher.GROUP_SIZE / 2];
+        int[] sets = new int[Prefetcher.GROUP_SIZE];
+        for (int first = start; first < end; first += rows.length) {
+            int count = 0;
+            for (int index = first; index < Math.min(end, first + rows.length); index++) {
+                int row = changes.getRow(index);
+                if (changes.getOldAddress(index) == table.index.getAddress(row)) {
+                    sets[2 * count] = changes.getOldSet(index);
+                    sets[2 * count + 1] = table.rows.getSet(row);
+                    rows[count++] = row;
+                }
+            }
+            resources.getSets().prefetchSets(worker.prefetcher().startAt(sets, 0, 2 * count));
+            for (int index = 0; index < count; index++) {
+                if (worker.union().hasEqualMembers(sets[2 * index], sets[2 * index + 1])) {
+                    unchangedRows.add(rows[index]);
+                }
             }
         }
         synchronized (changes.rows) {
@@ -100,7 +150,7 @@ final class ChangeSetBuilder {
 
     private void writeBlocks(SpillArray order, int start, int end, long[] descriptors, Worker worker) {
         OfficeSets sets = resources.getSets();
-        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker.prefetcher());
+        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker);
         for (int first = start; first < end; first += ChangeSet.BLOCK_SIZE) {
             for (int entry = first; entry < Math.min(end, first + ChangeSet.BLOCK_SIZE); entry++) {
                 addEntry(order.get(entry), writer);
@@ -108,7 +158,7 @@ final class ChangeSetBuilder {
             writer.finishBlock();
         }
         synchronized (words) {
-            writer.copyBlocks(words, descriptors, start / ChangeSet.BLOCK_SIZE, entryCounts);
+            writer.copyBlocks(words, descriptors, start / ChangeSet.BLOCK_SIZE);
         }
     }
 

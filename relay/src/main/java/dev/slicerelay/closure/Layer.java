@@ -261,7 +261,8 @@ final class Layer extends GraphNode implements AutoCloseable {
                 gainedSets.addSets(index, worker.union());
             }
             int newSet = worker.union()
-                    .finishUnion(oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
+                    .finishAcyclicUnion(
+                            oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
             if (newSet != oldSet) {
                 setsByRow.setInt(rows[index], newSet);
             }

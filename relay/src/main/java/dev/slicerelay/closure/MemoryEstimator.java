@@ -8,6 +8,7 @@ import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
+import dev.slicerelay.store.sets.SetStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -131,6 +132,9 @@ final class MemoryEstimator {
         if (childCount > 1) {
             double multisetBytes = Math.min(Integer.BYTES * (1 + childCount), MULTISET_HEADER_BYTES + officeCount);
             double setBytes = SET_HEADER_BYTES + Math.min(Character.BYTES * memberCount, officeCount / Byte.SIZE);
+            if (officeCount >= SetStore.MIN_UNION_SLOTS) {
+                setBytes = Math.min(setBytes, SET_HEADER_BYTES + Integer.BYTES * childCount);
+            }
             byteCount += (multisetBytes + setBytes) * getRowCount(table);
         }
         return memberCount;

@@ -274,7 +274,7 @@ final class StoredTable {
         int rowLimit = Math.min(toRow, getRowLimit());
         int endBlock = Math.ceilDiv(rowLimit, 1 << BLOCK_SHIFT);
         int[] sets = new int[PackedArray.PAGE_LENGTH];
-        IntPredicate filter = set -> resources.getSets().containsOffice(set, slot);
+        IntPredicate filter = resources.getSets().createFilter(slot);
         int firstRow = fromRow;
         while (firstRow < rowLimit) {
             int block = changedAfter < 0

@@ -195,10 +195,11 @@ final class SliceStoreChecker {
         return decoded;
     }
 
-    private static BitSet readOffices(ChangeSet changes, ChangeSet.Side side, int entry) {
+    private BitSet readOffices(ChangeSet changes, ChangeSet.Side side, int entry) {
         BitSet offices = new BitSet();
-        changes.scanMasks(
-                side, entry / ChangeSet.BLOCK_SIZE, (slot, mask) -> offices.set(slot, (mask & (1L << entry)) != 0));
+        for (int slot = 0; slot < sliceStore.getSlotLimit(); slot++) {
+            offices.set(slot, (changes.getMask(side, entry / ChangeSet.BLOCK_SIZE, slot) & (1L << entry)) != 0);
+        }
         return offices;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.store.sets.SetStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,6 +59,9 @@ class SliceStorePropertyTest {
                 isLarge ? 120 : random.nextInt(2, 25),
                 random.nextInt(4) > 0);
         try (SliceStore sliceStore = SliceStore.create(directory, definition)) {
+            if (seed % 4 >= 2) {
+                ((SetStore) sliceStore.getSets()).setSlotLimit(SetStore.MIN_UNION_SLOTS);
+            }
             database.loadInto(sliceStore);
             assertThat(sliceStore
                             .commitBatch(RandomConditions.createPosition(1))

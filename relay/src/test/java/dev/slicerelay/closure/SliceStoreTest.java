@@ -127,7 +127,7 @@ class SliceStoreTest {
 
     @Test
     void batchLargerThanTheHeapBufferSpills() {
-        int rowCount = 2_200_000;
+        int rowCount = 2_600_000;
         int officeCount = 2500;
         loadOffices(officeCount);
         IntStream.range(0, rowCount).forEach(id -> upsertRow(Entity.CUSTOMER, id, id % officeCount));
@@ -297,7 +297,7 @@ class SliceStoreTest {
             if (changes.getOldAddress(entry) != RowImages.ABSENT) {
                 int block = entry / ChangeSet.BLOCK_SIZE;
                 long[] words = new long[300];
-                changes.scanMasks(ChangeSet.Side.BEFORE, block, (slot, mask) -> words[slot] = mask);
+                Arrays.setAll(words, slot -> changes.getMask(ChangeSet.Side.BEFORE, block, slot));
                 hash += Hashing.addLong(
                         Hashing.hashBytes(sliceStore.getImages().readImage(changes.getOldAddress(entry))),
                         Arrays.hashCode(words));

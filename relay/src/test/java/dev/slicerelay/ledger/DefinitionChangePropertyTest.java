@@ -21,6 +21,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.store.sets.SetStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,6 +114,9 @@ class DefinitionChangePropertyTest {
         sliceStore =
                 SliceStore.create(directory.resolve("store"), states.getLast().definition());
         try {
+            if (seed % 2 == 0) {
+                ((SetStore) sliceStore.getSets()).setSlotLimit(SetStore.MIN_UNION_SLOTS);
+            }
             database.loadInto(sliceStore);
             sliceStore.commitBatch(RandomConditions.createPosition(1));
             openLedger();

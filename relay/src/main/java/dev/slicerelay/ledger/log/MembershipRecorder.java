@@ -66,8 +66,8 @@ public final class MembershipRecorder {
     }
 
     private void recordBlock(long horizon, int block) {
-        long lostEntries = findExclusiveEntries(block, ChangeSet.Side.BEFORE, ChangeSet.Side.AFTER);
-        long movedEntries = lostEntries | findExclusiveEntries(block, ChangeSet.Side.AFTER, ChangeSet.Side.BEFORE);
+        long lostEntries = changes.getMovedEntries(ChangeSet.Side.BEFORE, block);
+        long movedEntries = lostEntries | changes.getMovedEntries(ChangeSet.Side.AFTER, block);
         if (movedEntries == 0) {
             return;
         }
@@ -100,41 +100,29 @@ public final class MembershipRecorder {
         }
     }
 
-    /** Returns the entries of {@code block} that some office has on {@code side} and not on {@code otherSide}. */
-    private long findExclusiveEntries(int block, ChangeSet.Side side, ChangeSet.Side otherSide) {
-        long[] entries = {0};
-        changes.scanMasks(side, block, (slot, mask) -> entries[0] |= mask & ~changes.getMask(otherSide, block, slot));
-        return entries[0];
-    }
-
     private void addRow(int row, long address, boolean needsKey) {
         byte[] key = needsKey ? RowWriter.extractKey(schema.getTable(table), images.readImage(address)) : NO_KEY;
         keyBytes += key.length;
         rows.add(new LoggedRows.MovedRow(row, images.getCreatedHorizon(address), key));
     }
 
-    /** Adds the bits of {@code entries}, which are the group's last rows, to the masks. The two sides of an update cancel. */
+    /** Adds the bits of {@code entries}, which are the group's last rows, to the masks. */
     private void extendMasks(int block, long entries) {
         if (entries == 0) {
             return;
         }
         int firstRank = rows.size() - Long.bitCount(entries);
         int word = firstRank / Long.SIZE;
-        ChangeSet.MaskConsumer consumer = (slot, blockMask) -> {
+        changes.scanMoves(block, entries, (slot, blockMask) -> {
             long bits = Long.compress(blockMask, entries);
-            if (bits == 0) {
-                return;
-            }
             long[] mask = masksBySlot.getOrDefault(slot, LongArrays.EMPTY_ARRAY);
             if (mask.length < word + 2) {
                 mask = LongArrays.grow(mask, word + 2);
                 masksBySlot.put(slot, mask);
             }
-            mask[word] ^= bits << firstRank;
-            mask[word + 1] ^= firstRank % Long.SIZE == 0 ? 0 : bits >>> -firstRank;
-        };
-        changes.scanMasks(ChangeSet.Side.BEFORE, block, consumer);
-        changes.scanMasks(ChangeSet.Side.AFTER, block, consumer);
+            mask[word] |= bits << firstRank;
+            mask[word + 1] |= firstRank % Long.SIZE == 0 ? 0 : bits >>> -firstRank;
+        });
     }
 
     private void flushGroup(long horizon) {
@@ -142,7 +130,6 @@ public final class MembershipRecorder {
         masksBySlot.forEach((slot, mask) -> officesByMask
                 .computeIfAbsent(BitSet.valueOf(mask), _ -> new BitSet())
                 .set(slot));
-        officesByMask.remove(new BitSet());
         if (rows.size() > MAX_SPLIT_ROW_COUNT) {
             appendSelections(horizon, officesByMask);
         } else {

@@ -21,7 +21,7 @@ public final class BlockHeap {
     private static final int CHUNK_WORDS = PagedArray.CHUNK_BYTES / Long.BYTES;
 
     /** A block plus this number still fits an int, so its user can give smaller ids another meaning. */
-    public static final int RESERVED_ID_COUNT = 1 << 17;
+    public static final int RESERVED_ID_COUNT = 1 << 20;
 
     private static final int MAX_WORDS = Integer.MAX_VALUE - RESERVED_ID_COUNT;
     private static final int MAX_SPARE_BYTES = 8 << 20;

@@ -1,5 +1,6 @@
 package dev.slicerelay.store.sets;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,10 +8,13 @@ import org.jspecify.annotations.Nullable;
  * parents, and a cached bitmap is added with a few vector instructions.
  */
 final class DecodedSetCache {
-    private static final int MAX_WORDS = 1 << 16;
+    private static final int MAX_WORDS = 1 << 18;
     private static final int MAX_ENTRY_COUNT = 1 << 12;
 
     private final SetStore sets;
+
+    /** The stack of the parts that remain to be added. */
+    private final IntArrayList parts = new IntArrayList();
 
     /** For each entry, its set and the store's reclaim count when it was decoded. */
     private final long[] tags = new long[MAX_ENTRY_COUNT];
@@ -23,6 +27,14 @@ final class DecodedSetCache {
 
     /** As {@link SetStore#addWords}. */
     void addWords(int set, long[] target) {
+        if (set >= SetStore.FIRST_STORED_SET && !containsSet(set) && sets.isUnion(set)) {
+            int start = parts.size();
+            sets.appendParts(set, parts);
+            while (parts.size() > start) {
+                addWords(parts.popInt(), target);
+            }
+            return;
+        }
         // The set of one row is an input of few unions, and would only evict others.
         if (set < SetStore.FIRST_STORED_SET || !(containsSet(set) || sets.isShared(set))) {
             sets.addWords(set, target);

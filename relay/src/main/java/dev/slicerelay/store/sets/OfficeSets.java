@@ -1,6 +1,7 @@
 package dev.slicerelay.store.sets;
 
 import dev.slicerelay.store.memory.Prefetcher;
+import java.util.function.IntPredicate;
 
 /**
  * Immutable sets of office slots by id. Thread-safe and lock-free. An id stays valid until the next batch is committed.
@@ -12,6 +13,9 @@ public interface OfficeSets {
     int ALL = 1;
 
     boolean containsOffice(int set, int slot);
+
+    /** Returns {@link #containsOffice} for one slot, as a faster test for a scan. One thread uses it, until the next batch. */
+    IntPredicate createFilter(int slot);
 
     /** Ends a chain of set ids at the members of those sets. */
     void prefetchSets(Prefetcher sets);

@@ -23,9 +23,12 @@ public final class SetMultisets {
     public static final int NO_SET = -1;
 
     private static final int MAX_PACKED_COUNT = Integer.MAX_VALUE / SetStore.FIRST_STORED_SET;
-    private static final int MAX_LIST_LENGTH = 255;
+    private static final int MAX_LIST_LENGTH = 1023;
 
-    /** A union pays a cache miss for each stored set of a list, and none for a set of one office. */
+    /** Counters that are larger than a list of this length justify only a list as long as a bitmap has words. */
+    private static final int LONG_LIST_LENGTH = 255;
+
+    /** A union pays a cache miss for each stored set of a list, and none for a set of one office. A store that keeps unions bounds their weight instead. */
     private static final int MAX_LISTED_STORED_SETS = 40;
 
     /** What a replacement can have done to the union of a multiset. */
@@ -33,14 +36,13 @@ public final class SetMultisets {
         NONE,
         /** The new union is that of the old union and the added set. */
         GAIN,
-        /** The union may have lost an office. */
+        /** The union may have lost an office, or must be computed from the multiset for another reason. */
         LOSS
     }
 
     private final SetStore sets;
     private final int workerIndex;
-    private final long[] carries = new long[SetStore.MAX_WORDS];
-    private final SetDelta delta = new SetDelta();
+    private final SetDelta delta;
     private final Prefetcher prefetcher = new Prefetcher();
     private final int[] entries = new int[MAX_LIST_LENGTH + 2];
     private int length;
@@ -50,8 +52,9 @@ public final class SetMultisets {
 
     /** {@link #selectHeap} must precede any use of a handle. */
     @SuppressWarnings("NullAway.Init")
-    SetMultisets(SetStore sets, int workerIndex) {
+    SetMultisets(SetStore sets, SetDelta delta, int workerIndex) {
         this.sets = sets;
+        this.delta = delta;
         this.workerIndex = workerIndex;
     }
 
@@ -59,7 +62,7 @@ public final class SetMultisets {
         if (!selected.blocks.equals(heap)) {
             heap = selected.blocks;
             allocator = selected.getAllocator(workerIndex);
-            counters = new SlotCounters(heap, allocator, sets, delta, carries);
+            counters = new SlotCounters(heap, allocator, sets, delta);
         }
         return this;
     }
@@ -94,10 +97,13 @@ public final class SetMultisets {
         if (removedSet == OfficeSets.ALL || addedSet == OfficeSets.ALL) {
             return addedSet == OfficeSets.ALL ? Effect.GAIN : Effect.LOSS;
         }
+        if (handle != 0 && sets.keepsUnions()) {
+            return changesParts(handle, removedSet, addedSet) ? Effect.LOSS : Effect.NONE;
+        }
         if (removedSet <= OfficeSets.EMPTY) {
             return addedSet > OfficeSets.EMPTY ? Effect.GAIN : Effect.NONE;
         }
-        delta.compareSets(sets, removedSet, addedSet);
+        delta.compareSets(removedSet, addedSet);
         int lost = delta.getLostOffices();
         if (lost == OfficeSets.ALL || (lost != OfficeSets.EMPTY && !containsOffice(handle, SetStore.getSlot(lost)))) {
             return Effect.LOSS;
@@ -105,12 +111,25 @@ public final class SetMultisets {
         return delta.hasGains() ? Effect.GAIN : Effect.NONE;
     }
 
+    /** Returns false only if the replacement has left the inputs of {@link SetUnion#finishAcyclicUnion} as they were. */
+    private boolean changesParts(int handle, int removedSet, int addedSet) {
+        if (!readList(handle)) {
+            delta.compareSets(removedSet, addedSet);
+            return delta.hasChanges();
+        }
+        return (removedSet > OfficeSets.EMPTY && findEntry(removedSet) < 0)
+                || (addedSet > OfficeSets.EMPTY && getCount(findEntry(addedSet)) == 1);
+    }
+
     /** Returns true only if {@link #computeEffect} is {@link Effect#LOSS} for every multiset. */
     public boolean losesSeveralOffices(int removedSet, int addedSet) {
-        if (removedSet == addedSet || removedSet < SetStore.FIRST_STORED_SET || addedSet == OfficeSets.ALL) {
+        if (removedSet == addedSet
+                || removedSet < SetStore.FIRST_STORED_SET
+                || addedSet == OfficeSets.ALL
+                || sets.keepsUnions()) {
             return false;
         }
-        delta.compareSets(sets, removedSet, addedSet);
+        delta.compareSets(removedSet, addedSet);
         return delta.getLostOffices() == OfficeSets.ALL;
     }
 
@@ -171,7 +190,7 @@ public final class SetMultisets {
             }
         }
         if (deferredCount > 1) {
-            sets.prefetchSets(prefetcher.startAt(entries, 0, deferredCount));
+            sets.prefetchSets(prefetcher.startAt(entries, 0, Math.min(deferredCount, Prefetcher.GROUP_SIZE)));
         }
         for (int index = 0; index < deferredCount; index++) {
             union.addSet(entries[index]);
@@ -179,6 +198,9 @@ public final class SetMultisets {
     }
 
     private boolean needsCounters() {
+        if (sets.keepsUnions()) {
+            return length > getMaxListLength() || sets.computeWeight(entries, length) > SetStore.MAX_WEIGHT;
+        }
         int storedCount = 0;
         for (int index = 0; length > MAX_LISTED_STORED_SETS && index < length; index++) {
             storedCount += entries[index] >= SetStore.FIRST_STORED_SET ? 1 : 0;
@@ -188,7 +210,8 @@ public final class SetMultisets {
 
     /** Returns the length at which a list is about as large as the smallest useful counters. */
     private int getMaxListLength() {
-        return Math.clamp(6L * sets.getWordCount(), 15, MAX_LIST_LENGTH);
+        return Math.clamp(
+                6L * sets.getWordCount(), 15, Math.clamp(sets.getWordCount(), LONG_LIST_LENGTH, MAX_LIST_LENGTH));
     }
 
     /** Loads {@link #entries}, or returns false if the multiset is in the form of counters. */
@@ -238,7 +261,7 @@ public final class SetMultisets {
     }
 
     private int convertToCounters() {
-        int block = counters.createBlock(1);
+        int block = counters.createCounters();
         for (int index = 0; index < length; index++) {
             for (int count = entries[index] < 0 ? 0 : getCount(index); count > 0; count--) {
                 block = counters.replaceSet(block, NO_SET, entries[index]);

@@ -6,31 +6,57 @@ import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.RetirementQueue;
 import dev.slicerelay.store.memory.Scalar;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reference-counted immutable office sets. A set of one office is encoded in its id. A larger set is a block that holds a
- * reference count, a length, and either a bitmap of that many words or, if the length is negative, a sorted list of 16-bit
- * slots. Sets are not interned: rows share a set only by inheriting its id.
+ * reference count, a descriptor, and a bitmap, a sorted list of 16-bit slots, or a sorted list of the ids of its <em>parts</em>.
+ *
+ * <p>A set with a stored part is a <em>union</em>, and holds a reference to that part. A product then costs four bytes for each
+ * list that has it, however many offices have those lists. The <em>weight</em> of a set is the number of blocks that decoding it
+ * reads, and is bounded.
  *
  * <p>The methods of {@link OfficeSets} are thread-safe. Workers may also create sets and replace references concurrently.
  */
 public final class SetStore implements OfficeSets {
-    public static final int MAX_SLOTS = 1 << 16;
-    static final int MAX_WORDS = MAX_SLOTS / Long.SIZE;
-    static final int FIRST_STORED_SET = BlockHeap.RESERVED_ID_COUNT;
+    public static final int MAX_SLOTS = 1_000_000;
+
+    /** The smaller ids are {@link #EMPTY}, {@link #ALL} and the results of {@link #getSingleton}. */
+    public static final int FIRST_STORED_SET = BlockHeap.RESERVED_ID_COUNT;
+
+    /** With fewer slots, a bitmap is hardly larger than a union, and faster to test. */
+    public static final int MIN_UNION_SLOTS = 4096;
+
+    static final int MAX_WEIGHT = 2048;
+
+    // A descriptor has the form in its low bits, then the number of words or elements, and then the weight.
+    static final int BITMAP = 0;
+    static final int SLOT_LIST = 1;
+    static final int PART_LIST = 2;
+    private static final int FORM_MASK = 3;
+    private static final int LENGTH_SHIFT = 2;
+    private static final int WEIGHT_SHIFT = 18;
+
     private static final int FIRST_SINGLETON = 2;
     private static final int HEADER_BYTES = 8;
+    private static final int FREED_REFERENCE_COUNT = -1;
+    private static final int MIN_RECLAIMED_SET_COUNT = 4096;
+    private static final int RECLAIMED_FRACTION_DIVISOR = 16;
     private static final long MAX_SPARE_BYTES = 64L << 20;
 
     private final BlockHeap heap;
     private final RetirementQueue retired;
     private final Scalar wordCount;
-
     private final BlockAllocator reclaimer;
+    private final IntArrayList releasedParts = new IntArrayList();
     private long reclaimCount;
+
+    /** Estimates the length of {@link #retired}. */
+    private long retiredCount;
 
     public SetStore(PagedMemory memory) {
         heap = new BlockHeap(memory);
@@ -47,9 +73,30 @@ public final class SetStore implements OfficeSets {
         return singleton - FIRST_SINGLETON;
     }
 
+    static int createDescriptor(int form, int length, int weight) {
+        return (weight << WEIGHT_SHIFT) | (length << LENGTH_SHIFT) | form;
+    }
+
+    private static int getLength(int descriptor) {
+        return (descriptor & ((1 << WEIGHT_SHIFT) - 1)) >>> LENGTH_SHIFT;
+    }
+
+    /** Returns the number of words that follow the header. */
+    static int getContentLength(int descriptor) {
+        return switch (descriptor & FORM_MASK) {
+            case BITMAP -> getLength(descriptor);
+            case SLOT_LIST -> Math.ceilDiv(getLength(descriptor), Long.SIZE / Character.SIZE);
+            default -> Math.ceilDiv(getLength(descriptor), Long.SIZE / Integer.SIZE);
+        };
+    }
+
+    private static int getByteCount(int descriptor) {
+        return HEADER_BYTES + getContentLength(descriptor) * Long.BYTES;
+    }
+
     /** Declares the exclusive upper bound of the slots in any set but {@link #ALL}. It never decreases. */
     public void setSlotLimit(int slotLimit) {
-        wordCount.set(Math.ceilDiv(slotLimit, Long.SIZE));
+        wordCount.set(Math.max(getWordCount(), Math.ceilDiv(slotLimit, Long.SIZE)));
     }
 
     /** Allocates room for the sets that the first large batch replaces, which would otherwise wait for page faults. */
@@ -65,26 +112,103 @@ public final class SetStore implements OfficeSets {
         return (int) wordCount.get();
     }
 
+    boolean keepsUnions() {
+        return getWordCount() >= MIN_UNION_SLOTS / Long.SIZE;
+    }
+
+    /** Returns an empty bitmap of {@link #getWordCount} words, which is {@code words} if that has the length. */
+    long[] clearBitmap(long[] words) {
+        if (words.length != getWordCount()) {
+            return new long[getWordCount()];
+        }
+        Arrays.fill(words, 0);
+        return words;
+    }
+
+    private int getDescriptor(int set) {
+        return heap.getInt(set - FIRST_STORED_SET, 1);
+    }
+
+    boolean isUnion(int set) {
+        return set >= FIRST_STORED_SET && getDescriptor(set) >>> WEIGHT_SHIFT > 1;
+    }
+
+    /** Returns the weight of a union of the first {@code count} of {@code parts}. Negative elements count as empty sets. */
+    int computeWeight(int[] parts, int count) {
+        int weight = 1;
+        for (int index = 0; index < count; index++) {
+            weight += parts[index] >= FIRST_STORED_SET ? getDescriptor(parts[index]) >>> WEIGHT_SHIFT : 0;
+        }
+        return weight;
+    }
+
+    void appendParts(int union, IntArrayList parts) {
+        int block = union - FIRST_STORED_SET;
+        ByteBuffer chunk = heap.getChunk(block);
+        int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
+        int count = getLength(chunk.getInt(offset - Integer.BYTES));
+        int start = parts.size();
+        parts.size(start + count);
+        int[] elements = parts.elements();
+        for (int index = 0; index < count; index++) {
+            elements[start + index] = chunk.getInt(offset + index * Integer.BYTES);
+        }
+    }
+
     @Override
     public boolean containsOffice(int set, int slot) {
+        return containsOffice(set, slot, null);
+    }
+
+    /** {@code partFilter} tests the stored parts of a union for the same slot. */
+    boolean containsOffice(int set, int slot, @Nullable SlotFilter partFilter) {
         if (set < FIRST_STORED_SET) {
             return slot >= 0 && (set == ALL || set == getSingleton(slot));
         }
         int block = set - FIRST_STORED_SET;
         ByteBuffer chunk = heap.getChunk(block);
         int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
-        int length = chunk.getInt(offset - Integer.BYTES);
-        if (length > 0) {
+        int descriptor = chunk.getInt(offset - Integer.BYTES);
+        int length = getLength(descriptor);
+        if ((descriptor & FORM_MASK) == BITMAP) {
             int word = slot >>> 6;
             return word < length && (chunk.getLong(offset + word * Long.BYTES) & (1L << slot)) != 0;
         }
-        for (int index = 0; index < -length; index++) {
-            int member = chunk.getChar(offset + index * Character.BYTES);
-            if (member >= slot) {
-                return member == slot;
+        return (descriptor & FORM_MASK) == SLOT_LIST
+                ? searchSlotList(chunk, offset, length, slot)
+                : searchPartList(chunk, offset, length, slot, partFilter);
+    }
+
+    private static boolean searchSlotList(ByteBuffer chunk, int offset, int length, int slot) {
+        int low = 0;
+        for (int count = length; count > 1; count -= count / 2) {
+            low += chunk.getChar(offset + (low + count / 2) * Character.BYTES) <= slot ? count / 2 : 0;
+        }
+        return chunk.getChar(offset + low * Character.BYTES) == slot;
+    }
+
+    private boolean searchPartList(
+            ByteBuffer chunk, int offset, int length, int slot, @Nullable SlotFilter partFilter) {
+        int singletonCount = length;
+        for (; singletonCount > 0; singletonCount--) {
+            int part = chunk.getInt(offset + (singletonCount - 1) * Integer.BYTES);
+            if (part < FIRST_STORED_SET) {
+                break;
+            }
+            if (partFilter == null ? containsOffice(part, slot) : partFilter.testPart(part)) {
+                return true;
             }
         }
-        return false;
+        int low = 0;
+        for (int count = singletonCount; count > 1; count -= count / 2) {
+            low += getSlot(chunk.getInt(offset + (low + count / 2) * Integer.BYTES)) <= slot ? count / 2 : 0;
+        }
+        return singletonCount > 0 && getSlot(chunk.getInt(offset + low * Integer.BYTES)) == slot;
+    }
+
+    @Override
+    public IntPredicate createFilter(int slot) {
+        return new SlotFilter(this, slot);
     }
 
     @Override
@@ -114,12 +238,20 @@ public final class SetStore implements OfficeSets {
         int block = set - FIRST_STORED_SET;
         ByteBuffer chunk = heap.getChunk(block);
         int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
-        int length = Math.min(chunk.getInt(offset - Integer.BYTES), words.length);
-        for (int index = 0; index < length; index++) {
-            words[index] |= chunk.getLong(offset + index * Long.BYTES);
-        }
-        for (int index = 0; index < -length; index++) {
-            addSlot(chunk.getChar(offset + index * Character.BYTES), words);
+        int descriptor = chunk.getInt(offset - Integer.BYTES);
+        int length = getLength(descriptor);
+        if ((descriptor & FORM_MASK) == BITMAP) {
+            for (int index = 0; index < Math.min(length, words.length); index++) {
+                words[index] |= chunk.getLong(offset + index * Long.BYTES);
+            }
+        } else if ((descriptor & FORM_MASK) == SLOT_LIST) {
+            for (int index = 0; index < length; index++) {
+                addSlot(chunk.getChar(offset + index * Character.BYTES), words);
+            }
+        } else {
+            for (int index = 0; index < length; index++) {
+                addWords(chunk.getInt(offset + index * Integer.BYTES), words);
+            }
         }
     }
 
@@ -129,44 +261,39 @@ public final class SetStore implements OfficeSets {
         }
     }
 
-    /** Returns a set with the members in {@code words}, which the caller must {@link #retainSet retain}. */
-    int createSet(long[] words, BlockAllocator allocator) {
-        int memberCount = 0;
-        int usedWords = 0;
-        for (int index = 0; index < getWordCount(); index++) {
-            memberCount += Long.bitCount(words[index]);
-            usedWords = words[index] != 0 ? index + 1 : usedWords;
+    /** Returns whether a stored set has this encoding. */
+    boolean hasContent(int set, int descriptor, long[] content) {
+        int block = set - FIRST_STORED_SET;
+        ByteBuffer chunk = heap.getChunk(block);
+        int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
+        if (chunk.getInt(offset - Integer.BYTES) != descriptor) {
+            return false;
         }
-        if (memberCount <= 1) {
-            return memberCount == 0
-                    ? EMPTY
-                    : getSingleton((usedWords - 1) * Long.SIZE + Long.numberOfTrailingZeros(words[usedWords - 1]));
+        long difference = 0;
+        for (int index = getContentLength(descriptor) - 1; index >= 0 && difference == 0; index--) {
+            difference = chunk.getLong(offset + index * Long.BYTES) ^ content[index];
         }
-        // A list is slower to decode, so it is used only where it halves the size.
-        int length = memberCount <= 2 * usedWords ? -memberCount : usedWords;
-        int block = allocator.allocateBlock(getByteCount(length));
-        ByteBuffer chunk = heap.editChunk(block, getByteCount(length));
+        return difference == 0;
+    }
+
+    /** Stores a set with this encoding, which the caller must {@link #retainSet retain}. */
+    int createSet(int descriptor, long[] content, BlockAllocator allocator) {
+        int block = allocator.allocateBlock(getByteCount(descriptor));
+        ByteBuffer chunk = heap.editChunk(block, getByteCount(descriptor));
         int offset = BlockHeap.getOffset(chunk, block);
         chunk.putInt(offset, 0);
-        chunk.putInt(offset + Integer.BYTES, length);
-        offset += HEADER_BYTES;
-        if (length > 0) {
-            for (int index = 0; index < length; index++) {
-                chunk.putLong(offset + index * Long.BYTES, words[index]);
-            }
-        } else {
-            for (int index = 0; index < usedWords; index++) {
-                for (long word = words[index]; word != 0; word &= word - 1) {
-                    chunk.putChar(offset, (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word)));
-                    offset += Character.BYTES;
-                }
+        chunk.putInt(offset + Integer.BYTES, descriptor);
+        int contentLength = getContentLength(descriptor);
+        for (int index = 0; index < contentLength; index++) {
+            chunk.putLong(offset + HEADER_BYTES + index * Long.BYTES, content[index]);
+        }
+        for (int index = descriptor >>> WEIGHT_SHIFT > 1 ? getLength(descriptor) - 1 : -1; index >= 0; index--) {
+            int part = chunk.getInt(offset + HEADER_BYTES + index * Integer.BYTES);
+            if (part >= FIRST_STORED_SET) {
+                heap.addIntAtomically(part - FIRST_STORED_SET, 1);
             }
         }
         return FIRST_STORED_SET + block;
-    }
-
-    private static int getByteCount(int length) {
-        return HEADER_BYTES + (length > 0 ? length * Long.BYTES : -length * Character.BYTES);
     }
 
     /** Returns whether a stored set has several references. The result may be stale while workers run. */
@@ -180,16 +307,21 @@ public final class SetStore implements OfficeSets {
         }
     }
 
-    /** Drops a reference. A set without references stays readable, but must not be retained again. */
+    /** Drops a reference. A set without references can be read and retained until {@link #reclaimSets}. */
     public void releaseSet(int set) {
         if (set >= FIRST_STORED_SET && heap.addInt(set - FIRST_STORED_SET, 0, -1) == 0) {
-            retired.addItem(toRetiredItem(set), 0);
+            retireSet(set);
         }
+    }
+
+    private void retireSet(int set) {
+        retired.addItem(set, 0);
+        retiredCount++;
     }
 
     /** Retains the elements of {@code newSets} in [start, end), and releases those of {@code oldSets}. */
     public void replaceReferences(int[] oldSets, int[] newSets, int start, int end) {
-        LongArrayList retiredItems = new LongArrayList();
+        IntArrayList retiredSets = new IntArrayList();
         int runEnd = start;
         while (runEnd < end) {
             int runStart = runEnd;
@@ -204,28 +336,41 @@ public final class SetStore implements OfficeSets {
             if (newSet != oldSet
                     && oldSet >= FIRST_STORED_SET
                     && heap.addIntAtomically(oldSet - FIRST_STORED_SET, runStart - runEnd) == 0) {
-                retiredItems.add(toRetiredItem(oldSet));
+                retiredSets.add(oldSet);
             }
         }
-        if (!retiredItems.isEmpty()) {
-
+        if (!retiredSets.isEmpty()) {
             synchronized (retired) {
-                retiredItems.forEach((long item) -> retired.addItem(item, 0));
+                retiredSets.forEach(this::retireSet);
             }
         }
     }
 
-    /** Returns the size and the block of a set, so that freeing the block need not read it. */
-    private long toRetiredItem(int set) {
-        int block = set - FIRST_STORED_SET;
-        return ((long) getByteCount(heap.getInt(block, 1)) << 32) | block;
-    }
-
-    /** Frees the sets without references. No horizon needs them, because a change set has no set ids. */
+    /**
+     * Frees sets without references. No horizon needs them, because a change set has no set ids. Releasing the parts of all
+     * unions that a move has replaced would delay the next batch, so each call frees a fraction of a long queue of those.
+     */
     public void reclaimSets() {
         reclaimCount++;
-        retired.drainItems(
-                Long.MAX_VALUE, Long.MAX_VALUE, item -> reclaimer.freeBlock((int) item, (int) (item >>> 32)));
+        long maxCount =
+                keepsUnions() ? MIN_RECLAIMED_SET_COUNT + retiredCount / RECLAIMED_FRACTION_DIVISOR : Long.MAX_VALUE;
+        retiredCount = Math.max(0, retiredCount - maxCount);
+        retired.drainItems(Long.MAX_VALUE, maxCount, set -> reclaimSet((int) set));
+    }
+
+    /** A retired set may have been retained again since, and its block may be in the queue several times. */
+    private void reclaimSet(int set) {
+        int block = set - FIRST_STORED_SET;
+        if (heap.getInt(block, 0) != 0) {
+            return;
+        }
+        heap.setInt(block, 0, FREED_REFERENCE_COUNT);
+        if (isUnion(set)) {
+            releasedParts.clear();
+            appendParts(set, releasedParts);
+            releasedParts.forEach(this::releaseSet);
+        }
+        reclaimer.freeBlock(block, getByteCount(getDescriptor(set)));
     }
 
     /** Returns a number that changes before any set id is reused. */

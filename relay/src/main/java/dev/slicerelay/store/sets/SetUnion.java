@@ -3,32 +3,31 @@ package dev.slicerelay.store.sets;
 import static dev.slicerelay.store.sets.OfficeSets.ALL;
 import static dev.slicerelay.store.sets.OfficeSets.EMPTY;
 
-import dev.slicerelay.store.memory.BlockAllocator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** Computes unions of office sets and compares sets, for one thread. A union of one distinct input decodes no set. */
 public final class SetUnion {
-
     private final SetStore sets;
-    private final BlockAllocator allocator;
+    private final SetDelta delta;
+    private final SetInterner interner;
     private final DecodedSetCache decodedSets;
-    private final SetDelta delta = new SetDelta();
-    private final long[] words = new long[SetStore.MAX_WORDS];
-    private final long[] comparedWords = new long[SetStore.MAX_WORDS];
-    private int firstSet = EMPTY;
-    private boolean isDecoded;
+    private final IntArrayList parts = new IntArrayList();
+    private long[] words = {};
+    private boolean hasWords;
+    private boolean hasAllOffices;
 
-    SetUnion(SetStore sets) {
+    SetUnion(SetStore sets, SetDelta delta) {
         this.sets = sets;
-        allocator = sets.getHeap().createAllocator();
-        decodedSets = new DecodedSetCache(sets);
+        this.delta = delta;
+        interner = new SetInterner(sets);
+        decodedSets = delta.getDecodedSets();
     }
 
     public void addSet(int set) {
-        if (set == ALL || (firstSet == EMPTY && !isDecoded)) {
-            firstSet = set;
-        } else if (set != EMPTY && set != firstSet) {
-            decodedSets.addWords(set, editWords());
+        hasAllOffices |= set == ALL;
+        if (set > ALL && (parts.isEmpty() || set != parts.getInt(0))) {
+            parts.add(set);
         }
     }
 
@@ -37,36 +36,77 @@ public final class SetUnion {
         return set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set);
     }
 
-    /** Returns the bitmap of the union, in which the caller may set bits. */
+    /** Returns a bitmap of further members of the union, in which the caller may set bits. */
     long[] editWords() {
-        if (!isDecoded) {
-            isDecoded = true;
-            Arrays.fill(words, 0, sets.getWordCount(), 0);
-            decodedSets.addWords(firstSet, words);
+        if (!hasWords) {
+            hasWords = true;
+            words = sets.clearBitmap(words);
         }
         return words;
     }
 
     /**
-     * Returns the union and starts an empty one. The result is {@code currentSet} if that has the same members; the
-     * caller must retain any other result.
+     * Returns the union and starts an empty one. The caller must retain a result other than {@code currentSet}. Repeated calls
+     * with the same members and the previous result reach a fixed point, as a cycle of rows needs.
      */
     public int finishUnion(int currentSet) {
-        int candidate = firstSet;
-        boolean isCandidateExact = !isDecoded || candidate == ALL;
-        firstSet = EMPTY;
-        isDecoded = false;
-        if (isCandidateExact) {
-            return hasEqualMembers(currentSet, candidate) ? currentSet : candidate;
+        int firstPart = parts.isEmpty() ? EMPTY : parts.getInt(0);
+        if (hasAllOffices) {
+            return reset(ALL);
         }
-        if (matchesWords(currentSet)) {
-            return currentSet;
+        if (!hasWords && parts.size() <= 1) {
+            return reset(hasEqualMembers(currentSet, firstPart) ? currentSet : firstPart);
         }
-        return matchesWords(candidate) ? candidate : sets.createSet(words, allocator);
+        long[] bitmap = editWords();
+        for (int index = 0; index < parts.size(); index++) {
+            decodedSets.addWords(parts.getInt(index), bitmap);
+        }
+        return reset(interner.internBitmap(bitmap, currentSet, firstPart));
+    }
+
+    /**
+     * As {@link #finishUnion}, for a row that does not depend on itself. If the store {@link SetStore#keepsUnions keeps unions},
+     * the result follows the ids of the inputs, and may differ from {@code currentSet} although it has the same members. A union
+     * then never keeps an outdated part alive, and two versions of it differ only in the parts that have changed.
+     */
+    public int finishAcyclicUnion(int currentSet) {
+        if (hasWords || hasAllOffices || parts.isEmpty() || !sets.keepsUnions()) {
+            return finishUnion(currentSet);
+        }
+        sortDistinctParts(parts);
+        int lastPart = parts.topInt();
+        if (parts.size() == 1) {
+            boolean followsId = lastPart == currentSet || sets.isUnion(lastPart) || sets.isUnion(currentSet);
+            return followsId ? reset(lastPart) : finishUnion(currentSet);
+        }
+        int weight = sets.computeWeight(parts.elements(), parts.size());
+        boolean listsParts = weight == 1
+                ? SetInterner.prefersList(parts.size(), SetStore.getSlot(lastPart) / Long.SIZE + 1)
+                : weight <= SetStore.MAX_WEIGHT && parts.size() <= 2 * sets.getWordCount();
+        return listsParts ? reset(interner.internParts(parts, weight, currentSet)) : finishUnion(currentSet);
+    }
+
+    private int reset(int result) {
+        parts.clear();
+        hasWords = false;
+        hasAllOffices = false;
+        return result;
+    }
+
+    static void sortDistinctParts(IntArrayList parts) {
+        int[] elements = parts.elements();
+        Arrays.sort(elements, 0, parts.size());
+        int count = 1;
+        for (int index = 1; index < parts.size(); index++) {
+            if (elements[index] != elements[count - 1]) {
+                elements[count++] = elements[index];
+            }
+        }
+        parts.size(count);
     }
 
     public boolean hasEqualMembers(int oldSet, int newSet) {
-        return delta.hasEqualMembers(sets, oldSet, newSet);
+        return delta.hasEqualMembers(oldSet, newSet);
     }
 
     /** Returns whether {@code oldSet} has a member that {@code newSet} lacks.  */
@@ -74,14 +114,7 @@ public final class SetUnion {
         if (oldSet == EMPTY || newSet == ALL) {
             return false;
         }
-        delta.compareSets(sets, oldSet, newSet);
+        delta.compareSets(oldSet, newSet);
         return oldSet == ALL || delta.getLostOffices() != EMPTY;
-    }
-
-    private boolean matchesWords(int set) {
-        int wordCount = sets.getWordCount();
-        Arrays.fill(comparedWords, 0, wordCount, 0);
-        decodedSets.addWords(set, comparedWords);
-        return set != ALL && Arrays.equals(words, 0, wordCount, comparedWords, 0, wordCount);
     }
 }

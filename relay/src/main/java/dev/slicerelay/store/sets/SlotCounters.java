@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 /**
  * The large form of a multiset of office sets: for each slot, the number of sets that contain it. The counters are
  * bit-sliced: plane p is a bitmap of bit p of every counter, so one word operation updates 64 offices, and the cost does
- * not depend on the number of sets.
+ * not depend on the number of sets. A block has the counters of up to 65,536 slots, and links to that of the next ones.
  */
 final class SlotCounters {
     /** Negated, which distinguishes the block from a list of {@link SetMultisets}. */
@@ -17,17 +17,19 @@ final class SlotCounters {
     private static final int WORD_COUNT = 1;
     private static final int SET_COUNT = 2;
     private static final int ALL_COUNT = 3;
-    private static final int HEADER_BYTES = 16;
+    private static final int NEXT_BLOCK = 4;
+    private static final int HEADER_BYTES = 24;
+
+    /** A block with 31 planes of this length fits a chunk of the heap. */
+    private static final int MAX_BLOCK_WORDS = 1024;
 
     private final BlockHeap heap;
     private final BlockAllocator allocator;
     private final SetStore sets;
     private final SetDelta delta;
-    private final long[] carries;
+    private long[] carries = {};
 
-    /** {@code carries} is a buffer of {@link SetStore#MAX_WORDS} words. */
-    SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets, SetDelta delta, long[] carries) {
-        this.carries = carries;
+    SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets, SetDelta delta) {
         this.delta = delta;
         this.allocator = allocator;
         this.heap = heap;
@@ -35,15 +37,23 @@ final class SlotCounters {
     }
 
     /** Returns the block of an empty multiset. */
-    int createBlock(int planeCount) {
-        int byteCount = HEADER_BYTES + planeCount * sets.getWordCount() * Long.BYTES;
+    int createCounters() {
+        return createBlock(1, getBlockWordCount(0));
+    }
+
+    private int getBlockWordCount(int firstWord) {
+        return Math.min(MAX_BLOCK_WORDS, sets.getWordCount() - firstWord);
+    }
+
+    private int createBlock(int planeCount, int wordCount) {
+        int byteCount = HEADER_BYTES + planeCount * wordCount * Long.BYTES;
         int block = allocator.allocateBlock(byteCount);
         ByteBuffer chunk = heap.editChunk(block, byteCount);
         MemorySegment.ofBuffer(chunk)
                 .asSlice(BlockHeap.getOffset(chunk, block), byteCount)
                 .fill((byte) 0);
         heap.setInt(block, PLANE_COUNT, -planeCount);
-        heap.setInt(block, WORD_COUNT, sets.getWordCount());
+        heap.setInt(block, WORD_COUNT, wordCount);
         return block;
     }
 
@@ -51,92 +61,126 @@ final class SlotCounters {
     int replaceSet(int block, int removedSet, int addedSet) {
         int growth = Boolean.compare(addedSet != SetMultisets.NO_SET, removedSet != SetMultisets.NO_SET);
         if (growth != 0 && heap.addInt(block, SET_COUNT, growth) == 0) {
-            freeBlock(block);
+            freeBlocks(block);
             return 0;
         }
         int allGrowth = Boolean.compare(addedSet == OfficeSets.ALL, removedSet == OfficeSets.ALL);
         if (allGrowth != 0) {
             heap.addInt(block, ALL_COUNT, allGrowth);
         }
-        delta.compareSets(sets, removedSet, addedSet);
-        return delta.hasChanges() ? applyDelta(block) : block;
+        delta.compareSets(removedSet, addedSet);
+        return addToCounters(addToCounters(block, 0, delta.getLostSlots(), 0, -1), 0, delta.getGainedSlots(), 0, 0);
     }
 
-    private void freeBlock(int block) {
-        allocator.freeBlock(block, getByteCount(block));
-    }
-
-    /** Increments the gained slots and decrements the lost ones in one ripple-carry pass. */
-    private int applyDelta(int oldBlock) {
-        int wordCount = sets.getWordCount();
-        int planeCount = -heap.getInt(oldBlock, PLANE_COUNT);
-        int block = heap.getInt(oldBlock, WORD_COUNT) < wordCount ? resizeBlock(oldBlock, planeCount) : oldBlock;
-        ByteBuffer chunk = heap.editChunk(block, HEADER_BYTES + planeCount * wordCount * Long.BYTES);
-        System.arraycopy(delta.changedWords, 0, carries, 0, wordCount);
-        for (int plane = 0; ; plane++) {
-            if (plane == planeCount) {
-                block = resizeBlock(block, planeCount + 1);
-                chunk = heap.getChunk(block);
-            }
-            if (!addCarries(chunk, getPlaneOffset(chunk, block, plane, wordCount), wordCount, delta.oldWords)) {
-                return block;
-            }
+    private void freeBlocks(int block) {
+        if (block != 0) {
+            freeBlocks(heap.getInt(block, NEXT_BLOCK));
+            allocator.freeBlock(block, getByteCount(block));
         }
     }
 
-    /** Toggles the carried bits of one plane. An increment carries on from a set bit, and a decrement from a clear bit. */
-    private boolean addCarries(ByteBuffer chunk, int offset, int wordCount, long[] decremented) {
-        long remaining = 0;
-        for (int index = 0; index < wordCount; index++) {
-            long word = chunk.getLong(offset + index * Long.BYTES);
-            chunk.putLong(offset + index * Long.BYTES, word ^ carries[index]);
-            carries[index] &= word ^ decremented[index];
-            remaining |= carries[index];
+    /**
+     * Updates the counters of {@code slots} from {@code fromRank} on, and returns the block that replaces {@code oldBlock}.
+     *
+     * @param oldBlock the block that starts at {@code firstWord}, or 0
+     * @param borrowMask 0 to increment, and -1 to decrement
+     */
+    private int addToCounters(int oldBlock, int firstWord, SlotWords slots, int fromRank, long borrowMask) {
+        if (fromRank == slots.size()) {
+            return oldBlock;
         }
-        return remaining != 0;
+        int wordCount = getBlockWordCount(firstWord);
+        int block = oldBlock == 0 ? createBlock(1, wordCount) : oldBlock;
+        if (heap.getInt(block, WORD_COUNT) < wordCount) {
+            block = resizeBlock(block, -heap.getInt(block, PLANE_COUNT), wordCount);
+        }
+        int nextWord = firstWord + wordCount;
+        int toRank = nextWord == sets.getWordCount() ? slots.size() : slots.findRank(nextWord);
+        if (carries.length < toRank) {
+            carries = new long[sets.getWordCount()];
+        }
+        for (int rank = fromRank; rank < toRank; rank++) {
+            carries[rank] = slots.getWord(rank);
+        }
+        long remaining = toRank - (long) fromRank;
+        // An increment carries on from a set bit, and a decrement from a clear bit.
+        for (int plane = 0; remaining != 0; plane++) {
+            if (plane == -heap.getInt(block, PLANE_COUNT)) {
+                block = resizeBlock(block, plane + 1, wordCount);
+            }
+            ByteBuffer chunk = heap.editChunk(block, HEADER_BYTES + (plane + 1) * wordCount * Long.BYTES);
+            int planeOffset = getPlaneOffset(chunk, block, plane, wordCount) - firstWord * Long.BYTES;
+            remaining = 0;
+            for (int rank = fromRank; rank < toRank; rank++) {
+                int offset = planeOffset + slots.getWordIndex(rank) * Long.BYTES;
+                long word = chunk.getLong(offset);
+                chunk.putLong(offset, word ^ carries[rank]);
+                carries[rank] &= word ^ borrowMask;
+                remaining |= carries[rank];
+            }
+        }
+        if (toRank < slots.size()) {
+            heap.setInt(
+                    block,
+                    NEXT_BLOCK,
+                    addToCounters(heap.getInt(block, NEXT_BLOCK), nextWord, slots, toRank, borrowMask));
+        }
+        return block;
     }
 
-    boolean containsOffice(int block, int slot) {
-        ByteBuffer chunk = heap.getChunk(block);
-        int wordCount = heap.getInt(block, WORD_COUNT);
+    boolean containsOffice(int firstBlock, int slot) {
+        int block = firstBlock;
+        for (int skipped = 0; skipped < (slot >>> 6) / MAX_BLOCK_WORDS && block != 0; skipped++) {
+            block = heap.getInt(block, NEXT_BLOCK);
+        }
+        int index = (slot >>> 6) % MAX_BLOCK_WORDS;
         long word = 0;
-        for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0 && slot >>> 6 < wordCount; plane--) {
-            word |= chunk.getLong(getPlaneOffset(chunk, block, plane, wordCount) + (slot >>> 6) * Long.BYTES);
+        if (block != 0 && index < heap.getInt(block, WORD_COUNT)) {
+            ByteBuffer chunk = heap.getChunk(block);
+            int wordCount = heap.getInt(block, WORD_COUNT);
+            for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0; plane--) {
+                word |= chunk.getLong(getPlaneOffset(chunk, block, plane, wordCount) + index * Long.BYTES);
+            }
         }
-        return (word & (1L << slot)) != 0 || heap.getInt(block, ALL_COUNT) > 0;
+        return (word & (1L << slot)) != 0 || heap.getInt(firstBlock, ALL_COUNT) > 0;
     }
 
-    void addUnion(int block, SetUnion union) {
-        if (heap.getInt(block, ALL_COUNT) > 0) {
+    void addUnion(int firstBlock, SetUnion union) {
+        if (heap.getInt(firstBlock, ALL_COUNT) > 0) {
             union.addSet(OfficeSets.ALL);
             return;
         }
         long[] words = union.editWords();
-        ByteBuffer chunk = heap.getChunk(block);
-        int wordCount = heap.getInt(block, WORD_COUNT);
-        for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0; plane--) {
-            int offset = getPlaneOffset(chunk, block, plane, wordCount);
-            for (int index = 0; index < wordCount; index++) {
-                words[index] |= chunk.getLong(offset + index * Long.BYTES);
+        int firstWord = 0;
+        for (int block = firstBlock; block != 0; block = heap.getInt(block, NEXT_BLOCK)) {
+            ByteBuffer chunk = heap.getChunk(block);
+            int wordCount = heap.getInt(block, WORD_COUNT);
+            for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0; plane--) {
+                int offset = getPlaneOffset(chunk, block, plane, wordCount);
+                for (int index = 0; index < wordCount; index++) {
+                    words[firstWord + index] |= chunk.getLong(offset + index * Long.BYTES);
+                }
             }
+            firstWord += MAX_BLOCK_WORDS;
         }
     }
 
-    private int resizeBlock(int oldBlock, int planeCount) {
-        int block = createBlock(planeCount);
-        heap.setInt(block, SET_COUNT, heap.getInt(oldBlock, SET_COUNT));
-        heap.setInt(block, ALL_COUNT, heap.getInt(oldBlock, ALL_COUNT));
+    private int resizeBlock(int oldBlock, int planeCount, int wordCount) {
+        int block = createBlock(planeCount, wordCount);
+        for (int field = SET_COUNT; field <= NEXT_BLOCK; field++) {
+            heap.setInt(block, field, heap.getInt(oldBlock, field));
+        }
         int oldWordCount = heap.getInt(oldBlock, WORD_COUNT);
         ByteBuffer chunk = heap.getChunk(block);
         ByteBuffer oldChunk = heap.getChunk(oldBlock);
         for (int plane = 0; plane < -heap.getInt(oldBlock, PLANE_COUNT); plane++) {
             chunk.put(
-                    getPlaneOffset(chunk, block, plane, sets.getWordCount()),
+                    getPlaneOffset(chunk, block, plane, wordCount),
                     oldChunk,
                     getPlaneOffset(oldChunk, oldBlock, plane, oldWordCount),
                     oldWordCount * Long.BYTES);
         }
-        freeBlock(oldBlock);
+        allocator.freeBlock(oldBlock, getByteCount(oldBlock));
         return block;
     }
 

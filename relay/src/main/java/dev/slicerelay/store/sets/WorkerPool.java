@@ -24,8 +24,13 @@ public final class WorkerPool {
     public WorkerPool(SetStore sets) {
         setHeap = sets.getHeap();
         workers = IntStream.range(0, ParallelTasks.MAX_THREAD_COUNT)
-                .mapToObj(index -> new Worker(new SetUnion(sets), new SetMultisets(sets, index), new Prefetcher()))
+                .mapToObj(index -> createWorker(sets, index))
                 .toList();
+    }
+
+    private static Worker createWorker(SetStore sets, int index) {
+        SetDelta delta = new SetDelta(sets);
+        return new Worker(new SetUnion(sets, delta), new SetMultisets(sets, delta, index), delta, new Prefetcher());
     }
 
     /** Returns the worker of the writer thread. */

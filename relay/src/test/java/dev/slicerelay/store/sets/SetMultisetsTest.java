@@ -2,10 +2,8 @@ package dev.slicerelay.store.sets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.store.memory.BlockAllocator;
 import dev.slicerelay.store.memory.PagedMemory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +17,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SetMultisetsTest {
     private final PagedMemory memory = new PagedMemory();
     private final SetStore sets = new SetStore(memory);
-    private final SetMultisets multisets = new SetMultisets(sets, 0).selectHeap(new MultisetHeap(memory));
-    private final BlockAllocator allocator = sets.getHeap().createAllocator();
-    private final SetUnion union = new SetUnion(sets);
+    private final SetDelta delta = new SetDelta(sets);
+    private final SetMultisets multisets = new SetMultisets(sets, delta, 0).selectHeap(new MultisetHeap(memory));
+    private final SetInterner interner = new SetInterner(sets);
+    private final SetUnion union = new SetUnion(sets, delta);
 
     @AfterEach
     void closeMemory() {
@@ -30,7 +29,7 @@ class SetMultisetsTest {
 
     /** The multiset grows through every form and shrinks to nothing, while offices are added. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 70, 1500, 5000, SetStore.MAX_SLOTS})
+    @ValueSource(ints = {3, 70, 1500, 5000, 65_536, 140_000})
     void unionFollowsRandomUpdates(int maxSlots) {
         Random random = new Random(maxSlots);
         Map<Integer, BitSet> members = new HashMap<>();
@@ -80,7 +79,7 @@ class SetMultisetsTest {
         BitSet slots = new BitSet();
         random.ints(random.nextInt(random.nextInt(8) == 0 ? 200 : 4), 0, slotLimit)
                 .forEach(slots::set);
-        int set = sets.createSet(Arrays.copyOf(slots.toLongArray(), SetStore.MAX_WORDS), allocator);
+        int set = interner.internBitmap(slots.toLongArray(), OfficeSets.EMPTY, OfficeSets.EMPTY);
         assertThat(slots.stream())
                 .allMatch(slot ->
                         sets.containsOffice(set, slot) && sets.containsOffice(set, slot + 1) == slots.get(slot + 1));
@@ -94,7 +93,7 @@ class SetMultisetsTest {
     }
 
     private BitSet readMembers(int set) {
-        long[] words = new long[SetStore.MAX_WORDS];
+        long[] words = new long[sets.getWordCount()];
         sets.copyWords(set, words);
         return BitSet.valueOf(words);
     }
