@@ -4,19 +4,19 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes the b-trees of a database in one {@link PageTransaction}. Root pages keep their numbers. After any exception,
- * the transaction must be abandoned. Not thread-safe.
+ * Changes the b-trees of a database. Root pages keep their numbers. After any exception, the changes must be abandoned. Not
+ * thread-safe.
  */
-public final class DatabaseEditor {
+public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor {
     /** The root of the rowid table sqlite_schema. */
     public static final int SCHEMA_ROOT_PAGE_NUMBER = 1;
 
     private final PageStore pages;
     private boolean isUsable = true;
 
-    /** Reads and checks the database header, the free list and the references between b-tree pages. */
-    public DatabaseEditor(PageTransaction transaction) throws IOException {
-        pages = new PageStore(transaction);
+    /** Checks the references between b-tree pages. */
+    DatabaseEditor(PageStore pages) throws IOException {
+        this.pages = pages;
         new ReferenceChecker(pages).checkDatabase();
     }
 
@@ -36,16 +36,18 @@ public final class DatabaseEditor {
             @Nullable ChangeListener listener)
             throws IOException {
         beginOperation();
+        pages.claimTree(rootPageNumber, order);
         new TreeMerger(new PayloadStore(pages, order), rootPageNumber, changes, uniqueFieldCount, listener).mergeTree();
-        isUsable = true;
+        endOperation();
     }
 
     /** Creates an empty b-tree and returns its root page, which the caller must enter in sqlite_schema. */
     public int createTree(KeyOrder order) throws IOException {
         beginOperation();
-        int rootPageNumber = pages.allocatePage();
+        int rootPageNumber = pages.allocateTreePage(0, false);
+        pages.claimTree(rootPageNumber, order);
         new LevelBuilder(new PayloadStore(pages, order), true, null).finishTree(rootPageNumber);
-        isUsable = true;
+        endOperation();
         return rootPageNumber;
     }
 
@@ -59,16 +61,14 @@ public final class DatabaseEditor {
         return new TreeCursor(new PayloadStore(pages, order), rootPageNumber);
     }
 
-    /** Writes the free list and the database header, and commits the transaction. */
-    public void commitChanges() throws IOException {
-        beginOperation();
-        pages.commitPages();
-    }
-
-    private void beginOperation() {
+    final void beginOperation() {
         if (!isUsable) {
             throw new IllegalStateException("the editor has committed, or a merge has not completed");
         }
         isUsable = false;
+    }
+
+    final void endOperation() {
+        isUsable = true;
     }
 }

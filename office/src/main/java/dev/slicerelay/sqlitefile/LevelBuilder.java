@@ -38,7 +38,7 @@ final class LevelBuilder {
     private int firstIndex;
     int endIndex;
 
-    /** A queue of this level's replaced pages. Reusing them keeps a page's number, and so its parent, unchanged. */
+    /** A queue of this level's replaced pages. In place, reusing them keeps a page's number, and so its parent, unchanged. */
     private final int[] reusablePages = new int[MAX_REUSABLE_PAGE_COUNT];
 
     private int firstReusableIndex;
@@ -282,7 +282,7 @@ final class LevelBuilder {
 
     /** Writes the cells before {@code toIndex} as a page, and appends that page to the parent. */
     private void emitPage(int toIndex) throws IOException {
-        int pageNumber = reusableCount > 0 ? pollReusablePage() : pages.allocatePage();
+        int pageNumber = pages.allocateTreePage(reusableCount > 0 ? pollReusablePage() : 0, isLeaf);
         writePage(pageNumber, toIndex);
         if (separatorCount == 0) {
             int rowidOffset = Encoding.skipVarint(buffer, bounds[toIndex]);

@@ -89,7 +89,7 @@ final class PayloadStore {
                 System.arraycopy(buffer, LINK_SIZE, target, position, length);
             }
             if (freesPages) {
-                pages.freePage(pageNumber);
+                pages.freeOverflowPage(pageNumber);
             }
             pageNumber = Encoding.readInt(buffer, 0);
         }

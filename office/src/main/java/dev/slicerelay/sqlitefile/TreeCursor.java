@@ -1,6 +1,7 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up keys in one b-tree. It keeps its path, so ascending look-ups read and check each page once. */
 public final class TreeCursor {
@@ -80,6 +81,17 @@ public final class TreeCursor {
     public RecordReader readRecord() throws IOException {
         path[depth].wrapRecord(positions[depth], record);
         return record;
+    }
+
+    /** Returns the record with {@code rowid} in a rowid table, or with the key of {@code entry} in any other b-tree, if there is one. */
+    public @Nullable RecordReader findRecord(long rowid, RecordReader entry) throws IOException {
+        boolean isFound = order.isIndex() ? seekPrefix(entry, order.getFieldCount()) : seekRowid(rowid);
+        return isFound ? readRecord() : null;
+    }
+
+    /** Returns the page at which the last seek has ended. */
+    int getPageNumber() {
+        return path[depth].pageNumber;
     }
 
     /** Returns 0 for an empty table. */

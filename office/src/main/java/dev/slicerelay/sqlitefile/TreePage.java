@@ -145,6 +145,7 @@ final class TreePage extends CellList {
     void freeOverflowPages(int index) throws IOException {
         int payloadSize = getPayloadSize(index);
         if (payloadSize > payloads.maxLocalSize) {
+            payloads.pages.setOverflowOwner(pageNumber);
             payloads.freeOverflowPages(bytes, getPayloadOffset(index), payloadSize);
         }
     }

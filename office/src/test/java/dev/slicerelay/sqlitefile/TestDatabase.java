@@ -65,7 +65,7 @@ record TestDatabase(Path file, int pageSize) {
     /** Commits {@code edit}, and returns the closed transaction. */
     FileTransaction commitEdit(Edit edit) throws IOException {
         try (FileTransaction transaction = new FileTransaction(file, pageSize)) {
-            DatabaseEditor editor = new DatabaseEditor(transaction);
+            InPlaceEditor editor = new InPlaceEditor(transaction);
             edit.applyEdit(editor);
             editor.commitChanges();
             return transaction;

@@ -135,7 +135,7 @@ class TreeMergeDifferentialTest {
                 Connection connection = database.openConnection();
                 PreparedStatement query = connection.prepareStatement(sql)) {
             KeyOrder order = index.createOrder();
-            TreeCursor cursor = new DatabaseEditor(transaction).openCursor(rootPage, order);
+            TreeCursor cursor = new InPlaceEditor(transaction).openCursor(rootPage, order);
             for (int probe = 0; probe < 100; probe++) {
                 boolean isStored = !rows.isEmpty() && random.nextBoolean();
                 List<Object> key = index.extractKey(

@@ -88,7 +88,7 @@ class TreeMergeTest {
     void findsADuplicateOnEitherSideOfEveryEntry() throws Exception {
         database.insertSeries("item", 3000, "n, n, NULL");
         try (FileTransaction transaction = new FileTransaction(database.file(), database.pageSize())) {
-            assertThat(new DatabaseEditor(transaction)
+            assertThat(new InPlaceEditor(transaction)
                             .openCursor(TABLE_ROOT, KeyOrder.ROWID)
                             .findMaxRowid())
                     .isEqualTo(3000);
@@ -248,7 +248,7 @@ class TreeMergeTest {
 
     private void assertDuplicate(ChangeSorter entries) throws IOException {
         try (FileTransaction transaction = new FileTransaction(database.file(), database.pageSize())) {
-            DatabaseEditor editor = new DatabaseEditor(transaction);
+            InPlaceEditor editor = new InPlaceEditor(transaction);
             assertThatThrownBy(() -> editor.mergeChanges(INDEX_ROOT, PAIR_ORDER, entries.openCursor(), 1, null))
                     .isInstanceOf(DuplicateKeyException.class);
             assertThatThrownBy(editor::commitChanges).isInstanceOf(IllegalStateException.class);

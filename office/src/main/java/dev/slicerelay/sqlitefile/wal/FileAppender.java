@@ -4,8 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Writes consecutive bytes of a file in large aligned calls, and reads any part of the file, buffered bytes included.
@@ -24,8 +22,7 @@ final class FileAppender implements ReadAheadFile.Source, Closeable {
     /** The JDK copies each write of an array into memory from malloc, which maps new pages for 128 KiB or more. */
     private static final int CACHED_WRITE_BYTES = 64 * 1024;
 
-    /** Only a full garbage collection, which may never happen, would free a buffer that a long transaction has used. */
-    private static final Queue<ByteBuffer> FREE_BUFFERS = new ConcurrentLinkedQueue<>();
+    private static final BufferPool BUFFERS = new BufferPool(WRITE_BYTES + MAX_READ_BYTES);
 
     private final RandomAccessFile file;
     private final ReadAheadFile.Source cachedFile;
@@ -47,11 +44,7 @@ final class FileAppender implements ReadAheadFile.Source, Closeable {
         initialLength = file.length();
         writtenOffset = startOffset;
         endOffset = startOffset;
-        ByteBuffer free = FREE_BUFFERS.poll();
-        buffer = free != null
-                ? free
-                : ByteBuffer.allocateDirect(WRITE_BYTES + MAX_READ_BYTES + 2 * DirectFile.BLOCK_BYTES)
-                        .alignedSlice(DirectFile.BLOCK_BYTES);
+        buffer = BUFFERS.acquireBuffer();
     }
 
     private static int getBufferIndex(long offset) {
@@ -112,7 +105,7 @@ final class FileAppender implements ReadAheadFile.Source, Closeable {
     public void close() {
         if (!closed) {
             closed = true;
-            FREE_BUFFERS.add(buffer);
+            BUFFERS.releaseBuffer(buffer);
         }
     }
 }

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 
-/** Appends checksummed frames to a WAL, and reads the page of any frame. Frame numbers start at 1. */
+/** Appends checksummed frames to a WAL, and reads their pages. Frame numbers start at 1. */
 final class FrameWriter implements Closeable {
     static final int WAL_HEADER_BYTES = 32;
     static final int FRAME_HEADER_BYTES = 24;
@@ -48,7 +48,9 @@ final class FrameWriter implements Closeable {
             files.wal().seek(getEndOffset(frameCount - 1));
             files.wal().readFully(headerBytes);
         }
-        if (frameHeader.getInt(PAGE_COUNT_OFFSET) != header.getPageCount()
+        int pageCount = frameHeader.getInt(PAGE_COUNT_OFFSET);
+        if (pageCount < 1
+                || pageCount > header.getPageCount()
                 || frameHeader.getLong(SALT_OFFSET) != header.getSalt()
                 || frameHeader.getInt(CHECKSUM_OFFSET) != checksum.getFirst()
                 || frameHeader.getInt(CHECKSUM_OFFSET + 4) != checksum.getSecond()) {
@@ -66,6 +68,10 @@ final class FrameWriter implements Closeable {
     }
 
     private long getEndOffset(int frame) {
+        return getEndOffset(frame, pageSize);
+    }
+
+    static long getEndOffset(int frame, int pageSize) {
         return WAL_HEADER_BYTES + (long) frame * (FRAME_HEADER_BYTES + pageSize);
     }
 

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** An immutable copy of the start of a wal-index. Its fields are consistent only if it was read under the write lock. */
+/** An immutable copy of the start of a wal-index. Without the write lock, a read can return an inconsistent one. */
 public final class WalIndexHeader {
     /** The size of each of the two copies that describe the last commit. */
     static final int COPY_BYTES = 48;
@@ -33,6 +33,11 @@ public final class WalIndexHeader {
         walIndex.seek(0);
         walIndex.readFully(bytes);
         return new WalIndexHeader(bytes);
+    }
+
+    /** {@code start} has the first bytes of a wal-index. */
+    static WalIndexHeader parseHeader(ByteBuffer start) {
+        return new WalIndexHeader(start.array());
     }
 
     public int getFrameCount() {
@@ -81,14 +86,19 @@ public final class WalIndexHeader {
         return copy;
     }
 
+    /** Returns false if a writer was changing the header while it was read, or has died doing so. */
+    boolean isConsistent() {
+        WalChecksum checksum = computeChecksum();
+        return content.slice(0, COPY_BYTES).equals(content.slice(COPY_BYTES, COPY_BYTES))
+                && content.getInt(CHECKSUM_OFFSET) == checksum.getFirst()
+                && content.getInt(CHECKSUM_OFFSET + 4) == checksum.getSecond();
+    }
+
     void requireValid() throws IOException {
         if (content.getInt(0) != VERSION) {
             throw new IOException("the wal-index has version " + content.getInt(0) + ", expected " + VERSION);
         }
-        WalChecksum checksum = computeChecksum();
-        if (!content.slice(0, COPY_BYTES).equals(content.slice(COPY_BYTES, COPY_BYTES))
-                || content.getInt(CHECKSUM_OFFSET) != checksum.getFirst()
-                || content.getInt(CHECKSUM_OFFSET + 4) != checksum.getSecond()) {
+        if (!isConsistent()) {
             throw new IOException("the wal-index header is corrupt");
         }
         if (getFrameCount() <= 0 || getPageCount() <= 0) {

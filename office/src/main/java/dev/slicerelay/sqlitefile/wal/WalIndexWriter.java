@@ -104,21 +104,6 @@ final class WalIndexWriter {
         }
     }
 
-    /** Adds the committed frames that no checkpoint has copied to {@code frames}. Must precede {@link #appendEntry}. */
-    void readCommittedFrames(FrameTable frames) throws IOException {
-        int[] pageNumbers = new int[REGION_SLOT_COUNT];
-        int lastFrame = header.getFrameCount();
-        int frame = header.getCheckpointedFrameCount() + 1;
-        while (frame <= lastFrame) {
-            file.seek((long) getRegionIndex(frame) * REGION_BYTES);
-            file.readFully(heapBytes, 0, HASH_OFFSET);
-            heapRegion.asIntBuffer().get(pageNumbers);
-            for (int slot = getSlot(frame); slot < REGION_SLOT_COUNT && frame <= lastFrame; slot++) {
-                frames.putFrame(pageNumbers[slot], frame++);
-            }
-        }
-    }
-
     /** Records the page of the next frame. */
     void appendEntry(int pageNumber) throws IOException {
         if (nextSlot == REGION_SLOT_COUNT) {
@@ -154,7 +139,7 @@ final class WalIndexWriter {
         }
     }
 
-    /** Makes the frames visible. Readers read the first copy of the header first, so it is written last. */
+    /** Makes the frames that {@code next} counts visible. Readers read the first copy of the header first, so it is written last. */
     void publishHeader(WalIndexHeader next) {
         byte[] copy = next.getCopy();
         VarHandle.fullFence();

@@ -3,7 +3,6 @@ package dev.slicerelay.sqlitefile.wal;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -132,21 +131,12 @@ public final class WalSnapshot {
     private int[] getFramePages() throws IOException {
         if (framePages == null) {
             int firstFrame = Math.clamp(header.getCheckpointedFrameCount(), 0, position.frameCount()) + 1;
-            framePages = new int[position.frameCount() + 1 - firstFrame];
-            for (int index = 0; index < framePages.length; ) {
-                int slot = WalIndexWriter.getSlot(firstFrame + index);
-                int count = Math.min(framePages.length - index, WalIndexWriter.REGION_SLOT_COUNT - slot);
-                long regionOffset =
-                        (long) WalIndexWriter.getRegionIndex(firstFrame + index) * WalIndexWriter.REGION_BYTES;
-                readBytes(files.walIndex(), regionOffset + (long) slot * Integer.BYTES, count * Integer.BYTES)
-                        .order(ByteOrder.nativeOrder())
-                        .asIntBuffer()
-                        .get(framePages, index, count);
-                index += count;
-            }
-            for (int pageNumber : framePages) {
+            int[] pageNumbers = new int[position.frameCount() + 1 - firstFrame];
+            WalIndexReader.readFrames(files.walIndex(), firstFrame - 1, position.frameCount(), (pageNumber, frame) -> {
+                pageNumbers[frame - firstFrame] = pageNumber;
                 pageFilter.set(pageNumber & FILTER_MASK);
-            }
+            });
+            framePages = pageNumbers;
         }
         return framePages;
     }

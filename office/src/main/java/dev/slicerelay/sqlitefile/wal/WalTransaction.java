@@ -25,18 +25,17 @@ public final class WalTransaction implements PageTransaction, Closeable {
     private static final int PAGE_COUNT_OFFSET = 28;
     private static final int VALID_FOR_OFFSET = 92;
     private static final int LOCK_BYTE_OFFSET = 1 << 30;
-    private static final int MAX_READ_BYTES = 64 * 1024;
 
     private final BooleanSupplier isLocked;
-    private final WalIndexHeader header;
     private final int pageSize;
-    private final int initialPageCount;
     private final int lockBytePage;
-    private final ReadAheadFile database;
+    private final CommittedVersion base;
     private final FrameWriter log;
     private final WalIndexWriter index;
     private final FrameTable frames;
     private final byte[] initialFirstPage;
+    private WalIndexHeader header;
+    private int filePageCount;
     private State state = State.OPEN;
     private @Nullable WalIndexHeader publishedHeader;
 
@@ -49,25 +48,43 @@ public final class WalTransaction implements PageTransaction, Closeable {
     }
 
     /** The WAL must have a committed frame. Nothing is written once {@code isLocked} returns false. */
-    public WalTransaction(WalFiles files, BooleanSupplier isLocked) throws IOException {
+    public WalTransaction(WalFiles files, PrefetchingFile databaseFile, BooleanSupplier isLocked) throws IOException {
         this.isLocked = isLocked;
         header = WalIndexHeader.readHeader(files.walIndex());
-        header.requireValid();
+        base = new CommittedVersion(files, databaseFile, header);
         pageSize = header.getPageSize();
-        initialPageCount = header.getPageCount();
         lockBytePage = LOCK_BYTE_OFFSET / pageSize + 1;
-        database = new ReadAheadFile(new ReadAheadFile.CachedFile(files.database()), pageSize, MAX_READ_BYTES);
-        index = new WalIndexWriter(files.walIndex(), header);
-        log = new FrameWriter(files, header);
         frames = new FrameTable(requireNonNull(files.walPath().getParent()));
         initialFirstPage = new byte[pageSize];
         try {
-            index.readCommittedFrames(frames);
-            readPage(1, initialFirstPage);
+            base.readPage(1, initialFirstPage);
+            index = new WalIndexWriter(files.walIndex(), header);
+            log = new FrameWriter(files, header);
         } catch (IOException e) {
-            log.close();
-            frames.close();
+            base.close();
             throw e;
+        }
+    }
+
+    /** Returns the version that this transaction follows. It is closed with the transaction. */
+    public CommittedVersion getBase() {
+        return base;
+    }
+
+    /**
+     * Lets the commit include the durable pages of the database file up to {@code pageCount}, without frames. The caller must hold
+     * the checkpoint lock, and must not shorten the file afterwards.
+     *
+     * <p>A checkpoint truncates the file to the page count of the wal-index. If this process died before publishing its commit, a
+     * later recovery would find the commit without those pages. So the count is raised first. SQLite still takes the size of the
+     * database from page 1.
+     */
+    public void includeFilePages(int pageCount) throws IOException {
+        requireOpen();
+        filePageCount = pageCount;
+        if (pageCount > header.getPageCount()) {
+            header = header.createSuccessor(header.getFrameCount(), pageCount, header.getFrameChecksum());
+            index.publishHeader(header);
         }
     }
 
@@ -78,19 +95,15 @@ public final class WalTransaction implements PageTransaction, Closeable {
 
     @Override
     public int getPageCount() {
-        return initialPageCount;
+        return base.getPageCount();
     }
 
-    /** A concurrent checkpoint changes only pages that have a frame, and those are not read from the database file. */
     @Override
     public void readPage(int pageNumber, byte[] target) throws IOException {
         requireOpen();
         int frame = frames.getFrame(pageNumber);
-        if (pageNumber < 1 || (pageNumber > initialPageCount && frame <= header.getFrameCount())) {
-            throw new IOException("cannot read page " + pageNumber + " of " + initialPageCount);
-        }
         if (frame == 0) {
-            database.readPage((pageNumber - 1L) * pageSize, target);
+            base.readPage(pageNumber, target);
         } else {
             log.readPage(frame, target);
         }
@@ -109,7 +122,7 @@ public final class WalTransaction implements PageTransaction, Closeable {
         state = State.OPEN;
     }
 
-    /** The header in page 1 must have {@code pageCount}, and every added page must have been written. */
+    /** The header in page 1 must have {@code pageCount}, and every added page must have been written or included. */
     @Override
     public void commitPages(int pageCount) throws IOException {
         byte[] firstPage = new byte[pageSize];
@@ -130,9 +143,8 @@ public final class WalTransaction implements PageTransaction, Closeable {
     }
 
     private void requireAddedPages(int pageCount) throws IOException {
-        int committedFrameCount = header.getFrameCount();
-        for (int pageNumber = pageCount; pageNumber > initialPageCount; pageNumber--) {
-            if (pageNumber != lockBytePage && frames.getFrame(pageNumber) <= committedFrameCount) {
+        for (int pageNumber = pageCount; pageNumber > Math.max(getPageCount(), filePageCount); pageNumber--) {
+            if (pageNumber != lockBytePage && frames.getFrame(pageNumber) == 0) {
                 throw new IOException("added page " + pageNumber + " of " + pageCount + " was not written");
             }
         }
@@ -176,7 +188,8 @@ public final class WalTransaction implements PageTransaction, Closeable {
      */
     @Override
     public void close() throws IOException {
-        try (frames;
+        try (base;
+                frames;
                 log) {
             if (state == State.OPEN) {
                 state = State.UNUSABLE;

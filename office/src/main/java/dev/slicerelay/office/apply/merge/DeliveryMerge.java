@@ -1,5 +1,9 @@
 package dev.slicerelay.office.apply.merge;
 
+import dev.slicerelay.sqlitefile.KeyOrder;
+import dev.slicerelay.sqlitefile.ConcurrentChanges;
+import java.util.Set;
+import java.util.HashSet;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -41,6 +45,7 @@ final class DeliveryMerge {
     private final RecordBatch rowBuffer = new RecordBatch();
     private final Deque<ChunkBuffers> idleBuffers = new ArrayDeque<>();
     private @Nullable TableMerge savedEntries;
+    private long rowCount;
 
     DeliveryMerge(Dialect dialect, Schema schema, LayoutCatalog catalog, SortSpace space) {
         this.dialect = dialect;
@@ -62,6 +67,7 @@ final class DeliveryMerge {
             if (RowStub.findImage(chunk) != null) {
                 throw new MergeDeclinedException(getTableName(chunk.table()), "has a row that must be parked");
             }
+            rowCount += chunk.rowCount();
             RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
             if (exceptions.overlapsChunk(chunk, rows)) {
                 throw new MergeDeclinedException(
@@ -83,6 +89,10 @@ final class DeliveryMerge {
         for (ChunkConverter converter : converters.values()) {
             converter.getMerge().sortChanges();
         }
+    }
+
+    long getRowCount() {
+        return rowCount;
     }
 
     private TableName getTableName(int table) {
@@ -132,14 +142,18 @@ final class DeliveryMerge {
     }
 
     private TableMerge getSavedEntries() throws IOException, SQLException {
-        if (savedEntries == null) {
-            TableLayout layout = catalog.getLayout(SavedValues.ENTRY_TABLE);
-            if (!layout.fields().stream().map(LocalColumn::name).toList().equals(SavedValues.COLUMNS)) {
-                throw new MergeDeclinedException(layout.getName(), "has been altered");
-            }
-            savedEntries = addOwnTable(layout, SavedValues.COLUMNS, SavedValues.KEY_COLUMNS);
-            savedEntries.resolveRowids(catalog.readMaxRowid(layout), idleBuffers);
+        return savedEntries != null
+                ? savedEntries
+                : addSavedEntries(catalog.readMaxRowid(catalog.getLayout(SavedValues.ENTRY_TABLE)));
+    }
+
+    private TableMerge addSavedEntries(long maxRowid) throws IOException, SQLException {
+        TableLayout layout = catalog.getLayout(SavedValues.ENTRY_TABLE);
+        if (!layout.fields().stream().map(LocalColumn::name).toList().equals(SavedValues.COLUMNS)) {
+            throw new MergeDeclinedException(layout.getName(), "has been altered");
         }
+        savedEntries = addOwnTable(layout, SavedValues.COLUMNS, SavedValues.KEY_COLUMNS);
+        savedEntries.resolveRowids(maxRowid, idleBuffers);
         return savedEntries;
     }
 
@@ -181,5 +195,43 @@ final class DeliveryMerge {
             table.sortChanges();
             table.mergeChanges(editor, catalog);
         }
+    }
+
+    /** Merges the local values among {@code changes}, and returns the roots of the b-trees in which that accounts for all of them. */
+    Set<Integer> mergeLocalChanges(DatabaseEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
+        Set<Integer> rootPages = new HashSet<>();
+        for (Map.Entry<Integer, ChunkConverter> converter : converters.entrySet()) {
+            TableLayout layout = converter.getValue().getMerge().getLayout();
+            LocalChanges localChanges = new LocalChanges(layout, catalog, changes);
+            if (localChanges.findChangedRows()) {
+                Table table = schema.getTable(converter.getKey());
+                DeliveryMerge followUp = new DeliveryMerge(dialect, schema, catalog, space);
+                int entryRoot = catalog.getRootPage(catalog.getLayout(SavedValues.ENTRY_TABLE).tree());
+                followUp.addSavedEntries(editor.openCursor(entryRoot, KeyOrder.ROWID).findMaxRowid());
+                TableMerge merge = followUp.createMerge(table, layout.withoutDeclineReasons());
+                localChanges.mergeChangedRows(editor, merge.getLocalFields(), createLocalUpdate(table, merge));
+                followUp.mergeOwnTables(editor);
+            }
+            for (TreeLayout tree : layout.listTrees()) {
+                rootPages.add(catalog.getRootPage(tree));
+            }
+        }
+        return rootPages;
+    }
+
+    /** Returns a merge that is supplied with the key and the local columns, and treats the other replicated ones as local. */
+    private TableMerge createLocalUpdate(Table table, TableMerge unusedMerge) throws IOException {
+        TableLayout layout = unusedMerge.getLayout();
+        List<String> columns = new ArrayList<>(layout.local().listLocalColumns(table));
+        for (Column column : table.getColumns(table.keyColumns())) {
+            columns.add(column.name());
+        }
+        return new TableMerge(
+                layout, unusedMerge.getRows(), new LocalFields(dialect.getSession(), layout, columns, null), space);
+    }
+
+    /** Checks the foreign keys against {@code changes}, to which {@code editor} has been rebased. */
+    void revalidateReferences(DatabaseEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
+        validator.revalidateReferences(editor, changes);
     }
 }

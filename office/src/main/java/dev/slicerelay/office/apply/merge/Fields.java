@@ -42,6 +42,20 @@ final class Fields {
         return FieldEncoder.createRecord(values, SqliteAffinity.BLOB);
     }
 
+    /** Returns a new record with {@code fields} of {@code row}, among which {@link TableLayout#ROWID} stands for {@code rowid}. */
+    static RecordReader selectFields(long rowid, RecordReader row, List<Integer> fields) throws IOException {
+        RecordWriter writer = new RecordWriter();
+        writer.startRecord();
+        for (int field : fields) {
+            if (field == TableLayout.ROWID) {
+                writer.appendInteger(rowid);
+            } else {
+                writer.appendField(row, field);
+            }
+        }
+        return finishRecord(writer, new RecordReader());
+    }
+
     /** Returns the JDBC value of a field. */
     static @Nullable Object getValue(RecordReader row, int field) {
         if (row.isNull(field)) {

@@ -128,7 +128,17 @@ final class LocalFields {
         }
     }
 
-    /** Prepares {@link #restoreValues} under the write lock, and returns whether any row may have saved values. */
+    /** Replaces the values that {@link #saveValues} has saved for {@code previousRow} by those of {@code row}, which queries see. */
+    void replaceSavedValues(long rowid, RecordReader previousRow, RecordReader row) throws IOException {
+        for (int field : localFields) {
+            if (savedValues != null && !Fields.isIdentical(previousRow, row, field)) {
+                savedValues.deleteValue(rowid, row, field);
+                savedValues.saveValue(rowid, row, field);
+            }
+        }
+    }
+
+    /** Prepares {@link #restoreValues} in the merge's snapshot, and returns whether any row may have saved values. */
     boolean readSavedKeys() throws SQLException {
         return savedValues != null && savedValues.readKeys();
     }

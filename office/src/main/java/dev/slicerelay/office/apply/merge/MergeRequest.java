@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param schema the local schema, which includes retired tables
  * @param nextState returns the state to commit, given the number of inserted minus deleted rows
  * @param cachedCatalogs returns the catalog of a schema version, or null if it must be read
- * @param onLocked runs queries once the write lock is held
+ * @param pollWrites polls the write monitor
  * @param createSchema for a first load, creates and stores {@code schema} in the open SQL transaction; otherwise null
  */
 public record MergeRequest(
@@ -25,5 +25,5 @@ public record MergeRequest(
         StateTables.StoredState previousState,
         LongFunction<StateTables.StoredState> nextState,
         LongFunction<@Nullable LocalCatalog> cachedCatalogs,
-        SqlAction onLocked,
+        SqlAction pollWrites,
         @Nullable SqlAction createSchema) {}

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
@@ -35,6 +36,9 @@ final class ReferenceValidator {
     private final Map<String, List<KeyReference>> references;
     private final Map<String, TableMerge> merges = new HashMap<>();
     private final List<Check> parentChecks = new ArrayList<>();
+    private final List<Check> satisfiedChecks = new ArrayList<>();
+    /** The elements of {@link #childChecks} that have removed values. */
+    private final List<Check> removalChecks = new ArrayList<>();
     /** Grouped by the referenced table and fields, so that one pass over the removed values serves all children. */
     private final Map<List<Object>, List<Check>> childChecks = new LinkedHashMap<>();
 
@@ -71,7 +75,7 @@ final class ReferenceValidator {
     void dropSatisfiedChecks(DatabaseEditor editor) throws IOException {
         for (int index = parentChecks.size() - 1; index >= 0; index--) {
             if (isSatisfiedBeforeMerge(parentChecks.get(index), editor)) {
-                parentChecks.remove(index);
+                satisfiedChecks.add(parentChecks.remove(index));
             }
         }
     }
@@ -112,6 +116,31 @@ final class ReferenceValidator {
             ValueCursor values = openValues(checks.getFirst(), true);
             if (values.advanceValue()) {
                 validateRemovedValues(checks, values, editor);
+                removalChecks.addAll(checks);
+            }
+        }
+    }
+
+    /** Extends {@link #validateReferences} to {@code changes}, to which {@code editor} has been rebased. */
+    void revalidateReferences(DatabaseEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
+        ConcurrentReferences concurrent = new ConcurrentReferences(catalog, changes);
+        for (List<Check> checks : List.of(parentChecks, satisfiedChecks)) {
+            for (Check check : checks) {
+                TreeLayout parentTree = check.key().parentTree();
+                if (parentTree != null && concurrent.hasRemovedKeys(parentTree)) {
+                    ValueCursor values = openValues(check, false);
+                    if (values.advanceValue()) {
+                        validateAddedValues(check, values, editor);
+                    }
+                }
+            }
+        }
+        for (Check check : removalChecks) {
+            concurrent.requireNoAddedParents(check.key());
+            if (check.key().childTree() == null) {
+                scanChildren(check, new TreeProbe(editor, catalog, requireParentTree(check)));
+            } else {
+                concurrent.validateAddedChildren(check.key(), editor);
             }
         }
     }

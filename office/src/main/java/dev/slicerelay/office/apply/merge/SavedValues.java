@@ -47,6 +47,7 @@ final class SavedValues {
     private final TableLayout layout;
     private final TableMerge entries;
     private final Map<Integer, BoundQuery> saveQueries = new HashMap<>();
+    private final Map<Integer, BoundQuery> entryKeyQueries = new HashMap<>();
     private final List<BoundQuery> restoreQueries = new ArrayList<>();
     /** The hashes of the key values of all entries, as text. They spare the query for nearly every row without an entry. */
     private final BitSet keyFilter = new BitSet();
@@ -63,9 +64,11 @@ final class SavedValues {
         this.table = table;
         this.layout = layout;
         this.entries = entries;
-        for (LocalValues.EntryQuery query : localValues.listSaveQueries(table, layout.local())) {
-            BoundQuery bound = bindQuery(query);
-            saveQueries.put(bound.field(), bound);
+        for (boolean includesDefaults : new boolean[] {false, true}) {
+            for (LocalValues.EntryQuery query : localValues.listSaveQueries(table, layout.local(), includesDefaults)) {
+                BoundQuery bound = bindQuery(query);
+                (includesDefaults ? entryKeyQueries : saveQueries).put(bound.field(), bound);
+            }
         }
     }
 
@@ -115,6 +118,13 @@ final class SavedValues {
                 FieldEncoder.appendObject(writer, entry.value(), SqliteAffinity.BLOB);
             }
             entries.putRow(0, Fields.finishRecord(writer, new RecordReader()));
+        }
+    }
+
+    /** Deletes the entry of a field of a row that queries still see. */
+    void deleteValue(long rowid, RecordReader row, int field) throws IOException {
+        for (Entry entry : queryEntries(requireNonNull(entryKeyQueries.get(field)), rowid, row)) {
+            entries.deleteRow(Fields.createRecord(entry.key()));
         }
     }
 

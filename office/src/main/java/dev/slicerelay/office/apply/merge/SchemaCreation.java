@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -93,20 +94,39 @@ final class SchemaCreation {
     void createObjects(DatabaseEditor editor, SortSpace space) throws IOException, SQLException {
         // The write lock was released after the first check.
         requireEmptyTables();
-        ChangeSorter rows = new ChangeSorter(space, KeyOrder.ROWID);
         for (SchemaRow object : createdObjects) {
             TreeLayout tree = trees.get(object.name());
             if (tree == null) {
                 throw new MergeDeclinedException(
                         "the first delivery creates the " + object.type() + " " + object.name());
             }
-            int rootPage = editor.createTree(tree.order());
-            catalog.setRootPage(tree, rootPage);
+            catalog.setRootPage(tree, editor.createTree(tree.order()));
+        }
+        writeSchemaRows(editor, space);
+        editor.incrementSchemaCookie();
+    }
+
+    /** Follows a rebase of {@code editor}, which has given some created b-trees the new roots in {@code movedRoots}. */
+    void rebaseObjects(DatabaseEditor editor, SortSpace space, Map<Integer, Integer> movedRoots)
+            throws IOException, SQLException {
+        requireEmptyTables();
+        if (!movedRoots.isEmpty()) {
+            for (TreeLayout tree : trees.values()) {
+                int rootPage = catalog.getRootPage(tree);
+                catalog.setRootPage(tree, movedRoots.getOrDefault(rootPage, rootPage));
+            }
+            writeSchemaRows(editor, space);
+        }
+    }
+
+    private void writeSchemaRows(DatabaseEditor editor, SortSpace space) throws IOException {
+        ChangeSorter rows = new ChangeSorter(space, KeyOrder.ROWID);
+        for (SchemaRow object : createdObjects) {
+            int rootPage = catalog.getRootPage(requireNonNull(trees.get(object.name())));
             RecordReader row = Fields.createRecord(Arrays.<@Nullable Object>asList(
                     object.type(), object.name(), object.tableName(), rootPage, object.sql()));
             rows.addRow(object.rowid(), row.getBytes(), row.getOffset(), row.getLength());
         }
         editor.mergeChanges(DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, KeyOrder.ROWID, rows.openCursor(), 0, null);
-        editor.incrementSchemaCookie();
     }
 }

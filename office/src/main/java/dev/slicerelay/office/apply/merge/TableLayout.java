@@ -32,6 +32,11 @@ record TableLayout(
         return local.name();
     }
 
+    /** Returns this layout for changes that SQLite has already made once, with their triggers. */
+    TableLayout withoutDeclineReasons() {
+        return new TableLayout(local, fields, rowidField, tree, indexes, Map.of());
+    }
+
     /** Returns the field index of each column, which is {@link #ROWID} for {@link #rowidField}. */
     List<Integer> findFields(List<String> columnNames) {
         List<Integer> result = new ArrayList<>();

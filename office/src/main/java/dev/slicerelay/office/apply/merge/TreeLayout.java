@@ -25,6 +25,11 @@ record TreeLayout(String name, List<Integer> fields, List<Collation> collations,
         return fields.subList(0, uniqueFieldCount);
     }
 
+    /** Returns the position in the key of each of {@code tableFields}. */
+    List<Integer> findPositions(List<Integer> tableFields) {
+        return tableFields.stream().map(fields::indexOf).toList();
+    }
+
     Collation getCollation(int field) {
         return collations.get(fields.indexOf(field));
     }

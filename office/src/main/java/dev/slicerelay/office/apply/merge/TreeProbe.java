@@ -14,7 +14,11 @@ final class TreeProbe {
     private long gapEnd;
 
     TreeProbe(DatabaseEditor editor, LayoutCatalog catalog, TreeLayout tree) throws IOException {
-        cursor = editor.openCursor(catalog.getRootPage(tree), tree.order());
+        this(editor.openCursor(catalog.getRootPage(tree), tree.order()), tree);
+    }
+
+    TreeProbe(TreeCursor cursor, TreeLayout tree) {
+        this.cursor = cursor;
         isKeyedByRowid = tree.isKeyedByRowid();
     }
 

@@ -247,7 +247,7 @@ public final class LocalValues {
     }
 
     /** Returns the queries for the entries that the delete of a stored row must add. */
-    public List<EntryQuery> listSaveQueries(Table table, LocalTable local) {
+    public List<EntryQuery> listSaveQueries(Table table, LocalTable local, boolean includesDefaults) {
         List<Column> key = table.getColumns(table.keyColumns());
         String condition = " WHERE " + SqlText.joinEach(key, " AND ", column -> qualifyColumn(column.name()) + " = ?");
         return local.listLocalColumns(table).stream()
@@ -257,7 +257,7 @@ public final class LocalValues {
                         key,
                         formatSaveQuery(table, table.keyColumns(), local, column)
                                 + condition
-                                + formatSaveCondition(column)))
+                                + (includesDefaults ? "" : formatSaveCondition(column))))
                 .toList();
     }
 

@@ -43,6 +43,7 @@ final class CheckpointPass {
     private volatile boolean skipsQueue;
     private volatile boolean followsLargeCommit;
     private volatile boolean blocked;
+    private volatile boolean cancelled;
 
     /** Starts the pass. */
     CheckpointPass(
@@ -84,6 +85,10 @@ final class CheckpointPass {
         endPostponement();
     }
 
+    void cancelCopy() {
+        cancelled = true;
+    }
+
     boolean isDone() {
         return end.isDone();
     }
@@ -118,6 +123,9 @@ final class CheckpointPass {
     }
 
     private void copyLog() {
+        if (cancelled) {
+            return;
+        }
         try {
             if (followsLargeCommit) {
                 prefetchLog();
@@ -148,7 +156,7 @@ final class CheckpointPass {
      */
     private void runRounds(SqlSession session) throws SQLException {
         long previousCount = 0;
-        for (int round = 0; round < MAX_ROUND_COUNT && files.isUnchanged(); round++) {
+        for (int round = 0; round < MAX_ROUND_COUNT && !cancelled && files.isUnchanged(); round++) {
             long copiedCount = copyFrames(session);
             boolean isComplete = copiedCount >= countFrames(session);
             blocked = !isComplete && copiedCount == previousCount;

@@ -6,6 +6,8 @@ import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.DirectFile;
+import dev.slicerelay.sqlitefile.wal.NativeFile;
+import dev.slicerelay.sqlitefile.wal.PrefetchingFile;
 import dev.slicerelay.sqlitefile.wal.WalFiles;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -33,6 +35,7 @@ final class DatabaseFiles implements AutoCloseable {
     private final RandomAccessFile walContent;
     private final SqlSession lastSession;
     private @Nullable DirectFile directWal;
+    private @Nullable PrefetchingFile prefetchingFile;
     private @Nullable String walLossMessage;
 
     /** A connection must have {@code path} open in WAL mode. */
@@ -66,6 +69,22 @@ final class DatabaseFiles implements AutoCloseable {
         }
         requireUnchanged();
         return new WalFiles(content, wal.path(), walContent, directWal, walIndexFile.file());
+    }
+
+    /** Returns the reader of page merges, which only the writer's thread may use. Needs Linux on x86-64. */
+    PrefetchingFile getPrefetchingFile() throws IOException, SQLException {
+        if (prefetchingFile == null) {
+            prefetchingFile = new PrefetchingFile(LockedDescriptors.openNativeFile(database));
+        }
+        requireUnchanged();
+        return prefetchingFile;
+    }
+
+    /** Needs Linux on x86-64. */
+    NativeFile getNativeWalIndex() throws IOException, SQLException {
+        NativeFile file = LockedDescriptors.openNativeFile(walIndex);
+        requireUnchanged();
+        return file;
     }
 
     /** Returns whether the WAL has room for a frame after the last published one. Needs the write lock. */

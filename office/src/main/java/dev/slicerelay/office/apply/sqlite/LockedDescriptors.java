@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import dev.slicerelay.sqlitefile.wal.NativeFile;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -22,8 +24,11 @@ import java.util.concurrent.FutureTask;
 final class LockedDescriptors {
     private static final Map<FileIdentity, RandomAccessFile> OPEN_FILES = new HashMap<>();
 
+    /** The garbage collector never closes these. */
+    private static final Map<FileIdentity, NativeFile> NATIVE_FILES = new HashMap<>();
+
     /** The values of {@link #OPEN_FILES}, whose keys reference the class loader. */
-    private static final Set<RandomAccessFile> REACHABLE_FILES = createPermanentSet();
+    private static final Set<Closeable> REACHABLE_FILES = createPermanentSet();
 
     private LockedDescriptors() {}
 
@@ -31,8 +36,8 @@ final class LockedDescriptors {
      * Returns a set that stays reachable after this class is unloaded, because the garbage collector closes unreachable files. A
      * shutdown hook that does nothing references it, and consists of JDK classes so that it does not prevent the unloading.
      */
-    private static Set<RandomAccessFile> createPermanentSet() {
-        Set<RandomAccessFile> files = new HashSet<>();
+    private static Set<Closeable> createPermanentSet() {
+        Set<Closeable> files = new HashSet<>();
         Runnable noAction = new Thread(null, null, "unstarted", 0, false);
         try {
             Runtime.getRuntime()
@@ -48,7 +53,8 @@ final class LockedDescriptors {
     static synchronized RandomAccessFile openFile(FileIdentity identity, String mode) throws IOException {
         RandomAccessFile file = OPEN_FILES.get(identity);
         if (file == null) {
-            closeDeletedFiles();
+            closeDeletedFiles(OPEN_FILES);
+            closeDeletedFiles(NATIVE_FILES);
             file = new RandomAccessFile(identity.path().toFile(), mode);
             OPEN_FILES.put(identity, file);
             REACHABLE_FILES.add(file);
@@ -56,11 +62,20 @@ final class LockedDescriptors {
         return file;
     }
 
-    private static void closeDeletedFiles() throws IOException {
-        Iterator<Map.Entry<FileIdentity, RandomAccessFile>> entries =
-                OPEN_FILES.entrySet().iterator();
+    /** Returns a descriptor for reading and writing that the caller must not close. */
+    static synchronized NativeFile openNativeFile(FileIdentity identity) throws IOException {
+        NativeFile file = NATIVE_FILES.get(identity);
+        if (file == null) {
+            file = new NativeFile(identity.path());
+            NATIVE_FILES.put(identity, file);
+        }
+        return file;
+    }
+
+    private static <T extends Closeable> void closeDeletedFiles(Map<FileIdentity, T> files) throws IOException {
+        Iterator<Map.Entry<FileIdentity, T>> entries = files.entrySet().iterator();
         while (entries.hasNext()) {
-            Map.Entry<FileIdentity, RandomAccessFile> entry = entries.next();
+            Map.Entry<FileIdentity, T> entry = entries.next();
             if (!entry.getKey().isUnchanged() && !isRenamed(entry.getKey())) {
                 entry.getValue().close();
                 REACHABLE_FILES.remove(entry.getValue());

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlSession;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
@@ -33,5 +34,14 @@ public final class PageAccess {
     /** Takes the write lock. The connection must have no open transaction. */
     public SqlitePageTransaction beginPageTransaction() throws SQLException {
         return SqlitePageTransaction.beginTransaction(dialect.getSession(), dialect.getLog());
+    }
+
+    /**
+     * Prepares a transaction that takes the write lock only briefly. The connection must have no open transaction.
+     *
+     * @param pollWrites polls the write monitor
+     */
+    public ShadowTransaction createShadowTransaction(SqlSession.SqlAction pollWrites) {
+        return new ShadowTransaction(dialect.getSession(), dialect.getLog(), pollWrites);
     }
 }

@@ -61,7 +61,7 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
         initialDataVersion = log.readDataVersion();
         startPosition = WalPosition.fromHeader(log.files().getWalIndex().readHeader());
         lock = new LockMonitor(((SQLiteConnection) session.getConnection()).getDatabase());
-        pages = new WalTransaction(log.files().getWalFiles(), lock);
+        pages = new WalTransaction(log.files().getWalFiles(), log.files().getPrefetchingFile(), lock);
         lock.connection.addCommitListener(lock);
     }
 
@@ -71,6 +71,7 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
             log.files().requireUnchanged();
             log.beginTransaction();
             primeLog(log);
+            log.files().getPrefetchingFile().forgetReads();
             transaction = new SqlitePageTransaction(session, log);
             return transaction;
         } catch (IOException e) {
@@ -96,6 +97,10 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
             log.commitPrimingWrite();
             log.beginTransaction();
         }
+    }
+
+    WalTransaction getPages() {
+        return pages;
     }
 
     @Override

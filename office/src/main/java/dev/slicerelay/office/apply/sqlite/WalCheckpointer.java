@@ -224,6 +224,16 @@ public final class WalCheckpointer {
         runOrWarn(files, () -> WalTruncation.tryTruncate(writer, Duration.ZERO));
     }
 
+    /** Like {@link #awaitPass}, but drops a pass that has not begun to copy. A later commit starts another. */
+    void cancelPass() {
+        completePassIfDue();
+        if (pass != null) {
+            pass.cancelCopy();
+        }
+        awaitPass();
+        pass = null;
+    }
+
     /** Also releases the checkpoint lock. */
     void awaitPass() {
         if (pass != null) {

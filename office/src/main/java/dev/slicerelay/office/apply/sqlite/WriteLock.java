@@ -1,7 +1,10 @@
 package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.wal.CheckpointExclusion;
+import dev.slicerelay.sqlitefile.wal.NativeFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.nio.channels.FileLock;
 import java.sql.SQLException;
 import java.util.OptionalLong;
@@ -33,6 +36,7 @@ final class WriteLock {
     private final WalCheckpointer checkpointer;
     private Runnable waitListener = () -> {};
     private @Nullable FileLock checkpointLock;
+    private @Nullable CheckpointExclusion exclusion;
     private OptionalLong beginNanos = OptionalLong.empty();
     private long pauseEndNanos = System.nanoTime();
 
@@ -101,7 +105,24 @@ final class WriteLock {
         }
     }
 
+    /** Returns null if another connection's checkpoint does not end within {@code timeout}. Needs Linux on x86-64. */
+    @Nullable
+    CheckpointExclusion excludeCheckpoints(NativeFile nativeWalIndex, Duration timeout) throws IOException {
+        checkpointer.cancelPass();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while ((exclusion = CheckpointExclusion.tryAcquire(nativeWalIndex)) == null
+                && System.nanoTime() - deadlineNanos < 0) {
+            // A blocking checkpoint may be waiting for a snapshot of this office.
+            waitListener.run();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
+        }
+        return exclusion;
+    }
+
     private boolean tryLockCheckpoints() throws SQLException {
+        if (exclusion != null && exclusion.isHeld()) {
+            return true;
+        }
         // The lock belongs to the process, so the end of our own checkpoint would release it.
         checkpointer.awaitPass();
         try {

@@ -31,10 +31,36 @@ class PageMergeDifferentialTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void mergeStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
+        compareOffices(seed, directory, Mode.DIRECT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void mergeThroughTheWalStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
+        compareOffices(seed, directory, Mode.WAL);
+    }
+
+    /** The reference runs the concurrent statements before the delivery. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void mergeBesideLocalWritesStoresWhatSqlStoresAfterThem(int seed, @TempDir Path directory) throws SQLException {
+        compareOffices(seed, directory, Mode.CONCURRENT);
+    }
+
+    private enum Mode {
+        DIRECT,
+        WAL,
+        CONCURRENT
+    }
+
+    private static void compareOffices(int seed, Path directory, Mode mode) throws SQLException {
         RandomGenerator random = new SplittableRandom(seed);
         RandomSlice slice = new RandomSlice(random);
         RandomLocalAdditions additions = new RandomLocalAdditions(random, slice);
         List<String> initialStatements = additions.listInitialStatements();
+        if (mode == Mode.WAL) {
+            initialStatements.add("CREATE TABLE _litestream_lock (id INTEGER)");
+        }
         long minArrivalOrderRowCount = seed % 4 < 2 ? Long.MAX_VALUE : 0;
         try (TestOffice merged = openOffice(
                         directory.resolve("merged.db"),
@@ -52,13 +78,19 @@ class PageMergeDifferentialTest {
                 do {
                     chunks.addAll(merged.encodeChanges(slice.changeRows(random.nextBoolean() ? 400 : 8)));
                 } while (!isRestricted && random.nextInt(4) == 0);
-                merged.deliverChunks(chunks);
+                List<List<String>> batches = new ArrayList<>();
+                while (mode == Mode.CONCURRENT && batches.size() < 4) {
+                    batches.add(additions.drawConcurrentStatements());
+                }
+                ConcurrentWriter writer = ConcurrentWriter.deliverChunks(merged, chunks, batches);
+                reference.executeSql(writer.listExecutedStatements().toArray(String[]::new));
                 reference.deliverChunks(chunks);
 
                 if (!isRestricted) {
                     assertThat(merged.findMergeWarning())
                             .as("delivery %d", delivery)
                             .isEmpty();
+                    assertThat(writer.getAttemptCount()).as("delivery %d", delivery).isOne();
                 }
                 assertSameContent(merged, reference, delivery);
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.CHECK;
 import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.deliverNext;
 import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.getHorizon;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
 class PageMergeFailureTest {
     private static final int KILL_COUNT = Integer.getInteger("slicerelay.killCount", 2);
+    private static final String WAL_NAME = "office.db-wal";
     private static final String SELL = "INSERT INTO sale VALUES (randomblob(5000))";
 
     private final Path file;
@@ -39,11 +42,14 @@ class PageMergeFailureTest {
         }
     }
 
-    @Test
-    void repeatsTheDeliveryAfterAFailedSync() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"office.db", WAL_NAME})
+    void repeatsTheDeliveryAfterAFailedSync(String fileName) throws SQLException {
         try (TestOffice office = openOffice(file)) {
-            FileOperations.setSyncListener(_ -> {
-                throw new UncheckedIOException(new IOException("sync failed"));
+            FileOperations.setSyncListener(path -> {
+                if (path.endsWith(fileName)) {
+                    throw new UncheckedIOException(new IOException("sync failed"));
+                }
             });
             try {
                 assertThatThrownBy(() -> deliverNext(office)).hasMessageContaining("sync failed");
@@ -56,16 +62,54 @@ class PageMergeFailureTest {
 
     @Test
     void recoversACommitThatWasSyncedButNotPublished() throws Exception {
-        haltAfterSync();
+        haltAfterSync(WAL_NAME);
         try (TestOffice office = openOffice(file)) {
             assertContinuesFrom(office, 2);
         }
     }
 
+    /** The checkpoint must not truncate the pages that the commit has appended to the database file. */
+    @Test
+    void recoversAnUnpublishedCommitAfterACheckpoint() throws Exception {
+        try (ChildProcess application = startShell()) {
+            assertThat(application.requestReply(CHECK)).isEqualTo("ok");
+            haltAfterSync(WAL_NAME);
+            assertThat(application.requestReply("PRAGMA wal_checkpoint")).isEqualTo("0");
+            assertThat(application.requestReply(CHECK)).isEqualTo("ok");
+        }
+        try (TestOffice office = openOffice(file)) {
+            assertContinuesFrom(office, 2);
+        }
+    }
+
+    /** The application takes the pages that the killed merge has written. */
+    @ParameterizedTest
+    @ValueSource(strings = {"office.db", WAL_NAME})
+    void continuesAfterLocalWritesThatFollowAKill(String fileName) throws Exception {
+        try (SqlSession application = SqliteSessions.openSession(file.toString(), SELL)) {
+            haltAfterSync(fileName);
+            for (int count = 0; count < 20; count++) {
+                application.executeSql(SELL);
+            }
+            assertThat(readCheckedHorizon(application)).isOne();
+            try (TestOffice office = openOffice(file)) {
+                assertContinuesFrom(office, 1);
+                application.executeSql("PRAGMA wal_checkpoint(TRUNCATE)");
+                assertContinuesFrom(office, 2);
+            }
+            assertThat(application.queryLong("SELECT count(*) FROM sale")).isEqualTo(21);
+        }
+    }
+
+    private ChildProcess startShell() throws IOException {
+        return ChildProcess.startProcess(
+                ChildProcess.createJavaCommand(PageMergeConcurrencyTest.Shell.class, file.toString()));
+    }
+
     @Test
     void neverRecoversAnUnpublishedCommitAfterReportingTheEarlierPosition() throws Exception {
         try (SqlSession application = SqliteSessions.openSession(file.toString(), SELL)) {
-            haltAfterSync();
+            haltAfterSync(WAL_NAME);
             assertThat(readCheckedHorizon(application)).isOne();
             try (TestOffice office = openOffice(file)) {
                 assertThat(getHorizon(office)).isOne();
@@ -86,7 +130,7 @@ class PageMergeFailureTest {
             for (int round = 1; round <= KILL_COUNT; round++) {
                 application.executeSql(SELL);
                 int acknowledgedHorizon;
-                try (ChildProcess office = ChildProcess.startProcess(createCommand("continue"))) {
+                try (ChildProcess office = ChildProcess.startProcess(createCommand("none"))) {
                     acknowledgedHorizon = Integer.parseInt(office.readReply());
                     awaitWalWrite(office);
                     Thread.sleep(random.nextInt(10));
@@ -108,8 +152,8 @@ class PageMergeFailureTest {
 
     /** A file size limit of 5 MB makes a write fail halfway, as a full disk does. */
     @Test
-    void keepsItsPositionWhenTheWalCannotGrow() throws Exception {
-        List<String> command = createCommand("continue");
+    void keepsItsPositionWhenNoFileCanGrow() throws Exception {
+        List<String> command = createCommand("none");
         command.addAll(0, List.of("sh", "-c", "ulimit -f 10000 && exec \"$@\"", "sh"));
         int horizon = 1;
         try (ChildProcess office = ChildProcess.startProcess(command)) {
@@ -124,15 +168,15 @@ class PageMergeFailureTest {
         }
     }
 
-    private void haltAfterSync() throws IOException, InterruptedException {
-        try (ChildProcess office = ChildProcess.startProcess(createCommand("halt"))) {
+    private void haltAfterSync(String fileName) throws IOException, InterruptedException {
+        try (ChildProcess office = ChildProcess.startProcess(createCommand(fileName))) {
             assertThat(office.readReply()).isEqualTo("exited");
             assertThat(office.process().waitFor()).isEqualTo(OfficeMain.HALT_STATUS);
         }
     }
 
-    private List<String> createCommand(String actionAfterSync) {
-        return ChildProcess.createJavaCommand(OfficeMain.class, file.toString(), actionAfterSync);
+    private List<String> createCommand(String haltingFileName) {
+        return ChildProcess.createJavaCommand(OfficeMain.class, file.toString(), haltingFileName);
     }
 
     private static long readCheckedHorizon(SqlSession session) throws SQLException {
@@ -147,7 +191,7 @@ class PageMergeFailureTest {
         assertThat(office.queryRows(CHECK)).containsExactly("ok");
     }
 
-    /** Applies deliveries until one fails, and prints the horizon of each. */
+    /** Applies deliveries until one fails, and prints the horizon of each. It halts after a sync of the file {@code arguments[1]}. */
     static final class OfficeMain {
         static final int HALT_STATUS = 9;
 
@@ -155,9 +199,11 @@ class PageMergeFailureTest {
 
         static void main(String[] arguments) throws SQLException {
             try (TestOffice office = openOffice(Path.of(arguments[0]))) {
-                if (arguments[1].equals("halt")) {
-                    FileOperations.setSyncListener(_ -> Runtime.getRuntime().halt(HALT_STATUS));
-                }
+                FileOperations.setSyncListener(path -> {
+                    if (path.endsWith(arguments[1])) {
+                        Runtime.getRuntime().halt(HALT_STATUS);
+                    }
+                });
                 try {
                     while (true) {
                         deliverNext(office);

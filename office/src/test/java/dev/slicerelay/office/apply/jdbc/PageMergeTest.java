@@ -79,7 +79,7 @@ class PageMergeTest {
     }
 
     @Test
-    void rowInsertedWhileAFirstLoadIsPreparedDeclinesTheMerge() throws SQLException {
+    void rowInsertedWhileAFirstLoadIsPreparedRepeatsTheMerge() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("item: id bigint"));
         office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY)");
         office.deliverChunks(runBeforeReading(office.encodeChanges(List.of("+item|1")), () -> {
@@ -109,20 +109,20 @@ class PageMergeTest {
     }
 
     @Test
-    void indexCreatedWhileRowsArePreparedDeclinesTheMerge() throws SQLException {
+    void indexCreatedWhileRowsArePreparedRepeatsTheMerge() throws SQLException {
         loadShop();
 
         office.deliverChunks(runBeforeReading(
                 office.encodeChanges(List.of("+product|3|d|file|1")),
                 () -> office.executeSql("CREATE INDEX IF NOT EXISTS by_name ON product (name)")));
 
-        assertThat(office.findMergeWarning().orElseThrow()).contains("schema");
+        assertThat(office.findMergeWarning()).isEmpty();
         assertThat(office.queryRows("SELECT id FROM product INDEXED BY by_name WHERE name = 'file'"))
                 .containsExactly("3");
     }
 
     @Test
-    void indexedColumnAddedWhileRowsArePreparedDeclinesTheMerge() throws SQLException {
+    void indexedColumnAddedWhileRowsArePreparedRepeatsTheMerge() throws SQLException {
         loadShop();
 
         office.deliverChunks(runBeforeReading(office.encodeChanges(List.of("+product|3|d|file|1")), () -> {
@@ -132,7 +132,7 @@ class PageMergeTest {
             }
         }));
 
-        assertThat(office.findMergeWarning().orElseThrow()).contains("schema");
+        assertThat(office.findMergeWarning()).isEmpty();
         assertThat(office.queryRows("SELECT shelf FROM product WHERE id = 3")).containsExactly("A");
     }
 

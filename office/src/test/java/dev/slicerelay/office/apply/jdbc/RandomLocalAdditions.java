@@ -29,6 +29,7 @@ final class RandomLocalAdditions {
     private final RandomGenerator random;
     private final RandomSlice slice;
     private final Map<String, List<String>> localColumns = new HashMap<>();
+    private final List<String> childInserts = new ArrayList<>();
     private int objectCount;
 
     RandomLocalAdditions(RandomGenerator random, RandomSlice slice) {
@@ -83,13 +84,33 @@ final class RandomLocalAdditions {
                         "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) INSERT INTO filler SELECT NULL, zeroblob(i * 9) FROM n",
                         "DELETE FROM filler WHERE id % 5 > 0");
             case 5 -> List.of("VACUUM");
-            default ->
-                local.isEmpty()
-                        ? List.of()
-                        : List.of("UPDATE " + table.name() + " SET " + slice.drawElement(local) + " = "
-                                + slice.drawElement(LOCAL_VALUES) + " WHERE (" + formatKey(table) + ") IN ("
-                                + formatKeyQuery(table, 30) + ")");
+            default -> drawLocalUpdate(table);
         };
+    }
+
+    private List<String> drawLocalUpdate(Table table) {
+        List<String> local = listLocalColumns(table);
+        return local.isEmpty()
+                ? List.of()
+                : List.of("UPDATE " + table.name() + " SET " + slice.drawElement(local) + " = "
+                        + slice.drawElement(LOCAL_VALUES) + " WHERE (" + formatKey(table) + ") IN ("
+                        + formatKeyQuery(table, 30) + ")");
+    }
+
+    /** Returns statements that change no definition and no replicated value. */
+    List<String> drawConcurrentStatements() {
+        List<String> statements = new ArrayList<>();
+        for (int remaining = random.nextInt(1, 6); remaining > 0; remaining--) {
+            statements.addAll(
+                    switch (random.nextInt(8)) {
+                        case 0 -> List.of("INSERT INTO filler VALUES (NULL, zeroblob(" + random.nextInt(60_000) + "))");
+                        case 1 -> List.of("DELETE FROM filler WHERE id % 3 = " + random.nextInt(3));
+                        case 2 -> List.of("PRAGMA wal_checkpoint(TRUNCATE)");
+                        case 3 -> childInserts.isEmpty() ? List.of() : List.of(slice.drawElement(childInserts));
+                        default -> drawLocalUpdate(slice.drawElement(slice.getSchema().tables()));
+                    });
+        }
+        return statements;
     }
 
     /** Returns statements after which some deliveries need SQL. */
@@ -107,13 +128,16 @@ final class RandomLocalAdditions {
                 List.of("CREATE INDEX " + name + " ON " + table.name()
                         + slice.drawElement(
                                 List.of(" (length(" + column + "))", " (" + column + ") WHERE " + column + " > 5")));
-            default ->
-                List.of(
+            default -> {
+                childInserts.add("INSERT OR IGNORE INTO " + name + " SELECT " + key + " FROM " + table.name()
+                        + " ORDER BY " + key + " DESC LIMIT 2");
+                yield List.of(
                         "CREATE TABLE " + name + " (" + key.replace(",", type + ",") + type + ", FOREIGN KEY (" + key
                                 + ") REFERENCES " + table.name() + " (" + key + ")"
                                 + (random.nextBoolean() ? " ON DELETE CASCADE" : "")
                                 + (random.nextBoolean() ? ", UNIQUE (" + key + "))" : ")"),
                         "INSERT INTO " + name + " " + formatKeyQuery(table, 2));
+            }
         };
     }
 

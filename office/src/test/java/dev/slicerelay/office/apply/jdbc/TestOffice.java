@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.CopyText;
@@ -126,8 +127,17 @@ final class TestOffice implements AutoCloseable {
     }
 
     void deliverChunks(Iterable<Message.Chunk> chunks) {
+        deliverChunks(chunks, () -> {});
+    }
+
+    /** Each attempt runs {@code beforeCommit} when it has applied the rows. */
+    void deliverChunks(Iterable<Message.Chunk> chunks, Runnable beforeCommit) {
         Position from = database.getReport().position();
-        database.applyDelivery(schema, from, () -> new Position(7, from.horizon() + 1, 0), chunks, expectedRowCount);
+        Supplier<Position> to = () -> {
+            beforeCommit.run();
+            return new Position(7, from.horizon() + 1, 0);
+        };
+        database.applyDelivery(schema, from, to, chunks, expectedRowCount);
     }
 
     List<Message.Chunk> encodeChanges(List<String> changes) {

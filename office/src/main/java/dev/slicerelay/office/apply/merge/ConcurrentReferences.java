@@ -1,0 +1,63 @@
+package dev.slicerelay.office.apply.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.sqlitefile.ConcurrentChanges;
+import dev.slicerelay.sqlitefile.ConflictException;
+import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.RecordReader;
+import java.io.IOException;
+import java.util.List;
+
+/** Examines what other connections have committed at the two ends of foreign keys that a merge has already validated. */
+final class ConcurrentReferences {
+    private final LayoutCatalog catalog;
+    private final ConcurrentChanges changes;
+
+    ConcurrentReferences(LayoutCatalog catalog, ConcurrentChanges changes) {
+        this.catalog = catalog;
+        this.changes = changes;
+    }
+
+    boolean hasRemovedKeys(TreeLayout tree) throws IOException {
+        return hasUnmatchedKeys(tree, true);
+    }
+
+    private boolean hasUnmatchedKeys(TreeLayout tree, boolean isRemoval) throws IOException {
+        boolean[] isFound = {false};
+        changes.compareTree(
+                catalog.getRootPage(tree),
+                tree.order(),
+                (_, previous, next) -> isFound[0] |= (isRemoval ? next : previous) == null);
+        return isFound[0];
+    }
+
+    /** Checks that the merge removes the parent of no child that they have added. {@code editor} must have been rebased. */
+    void validateAddedChildren(BoundReference key, DatabaseEditor editor) throws IOException {
+        TreeLayout parentTree = requireNonNull(key.parentTree());
+        TreeLayout childTree = requireNonNull(key.childTree());
+        List<Integer> positions = childTree.isKeyedByRowid() ? childTree.fields() : childTree.findPositions(key.childFields());
+        TreeProbe mergedParents = new TreeProbe(editor, catalog, parentTree);
+        TreeProbe committedParents =
+                new TreeProbe(changes.openNextCursor(catalog.getRootPage(parentTree), parentTree.order()), parentTree);
+        changes.compareTree(catalog.getRootPage(childTree), childTree.order(), (rowid, previous, entry) -> {
+            if (previous == null) {
+                RecordReader values = Fields.selectFields(rowid, requireNonNull(entry), positions);
+                if (!Fields.hasNullInPrefix(values, positions.size())
+                        && !mergedParents.containsPrefix(values, positions.size())
+                        && committedParents.containsPrefix(values, positions.size())) {
+                    throw new ConflictException("another program has added a row to table "
+                            + key.reference().child() + " whose parent the delivery removes");
+                }
+            }
+        });
+    }
+
+    /** A referenced local value may have moved, with its children unchanged, to a row that the merge removes. */
+    void requireNoAddedParents(BoundReference key) throws IOException {
+        if (hasUnmatchedKeys(requireNonNull(key.parentTree()), false)) {
+            throw new ConflictException("another program has changed referenced values of table "
+                    + key.reference().parent());
+        }
+    }
+}

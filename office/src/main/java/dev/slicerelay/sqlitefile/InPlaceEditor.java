@@ -1,0 +1,24 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+
+/** Changes b-trees within one {@link PageTransaction}, which holds the write lock throughout. */
+public final class InPlaceEditor extends DatabaseEditor {
+    private final InPlacePageStore pages;
+
+    /** Reads and checks the database header, the free list and the references between b-tree pages. */
+    public InPlaceEditor(PageTransaction transaction) throws IOException {
+        this(new InPlacePageStore(transaction));
+    }
+
+    private InPlaceEditor(InPlacePageStore pages) throws IOException {
+        super(pages);
+        this.pages = pages;
+    }
+
+    /** Writes the free list and the database header, and commits the transaction. */
+    public void commitChanges() throws IOException {
+        beginOperation();
+        pages.commitPages();
+    }
+}

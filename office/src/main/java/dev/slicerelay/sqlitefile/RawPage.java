@@ -1,0 +1,87 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+
+/** A b-tree page of which only the references to other pages are parsed. */
+final class RawPage {
+    final byte[] image;
+
+    private final PageStore pages;
+    private int pageNumber;
+    private int headerOffset;
+    private int pointersOffset;
+    private int cellCount;
+    private boolean isLeaf;
+    private boolean isIndex;
+
+    RawPage(PageStore pages) {
+        this.pages = pages;
+        // The padding lets a cell's header be parsed before its end is compared with the end of the page.
+        image = new byte[pages.pageSize + 2 * Encoding.MAX_VARINT_SIZE + TreePage.CHILD_POINTER_SIZE];
+    }
+
+    void loadPage(int number) throws IOException {
+        pages.readTreePage(number, image);
+        pageNumber = number;
+        headerOffset = TreePage.getHeaderOffset(number);
+        byte type = image[headerOffset];
+        isLeaf = type == TreePage.getPageType(true, true) || type == TreePage.getPageType(false, true);
+        isIndex = type == TreePage.getPageType(true, isLeaf);
+        if (type != TreePage.getPageType(isIndex, isLeaf)) {
+            throw new DatabaseFormatException(number, "its type is " + type);
+        }
+        cellCount = Encoding.readShort(image, headerOffset + TreePage.CELL_COUNT_OFFSET);
+        pointersOffset = TreePage.getPointersOffset(number, isLeaf);
+        if (pointersOffset + 2 * cellCount > pages.pageSize) {
+            throw new DatabaseFormatException(number, "it has " + cellCount + " cells");
+        }
+    }
+
+    boolean isLeaf() {
+        return isLeaf;
+    }
+
+    int getCellCount() {
+        return cellCount;
+    }
+
+    /** Returns the offset of the pointer to child {@code index}. Child {@link #getCellCount} is the rightmost one. */
+    int getChildOffset(int index) throws DatabaseFormatException {
+        return index == cellCount ? headerOffset + TreePage.RIGHT_CHILD_OFFSET : getCellOffset(index);
+    }
+
+    int[] listChildren() throws DatabaseFormatException {
+        int[] children = new int[cellCount + 1];
+        for (int index = 0; index <= cellCount; index++) {
+            children[index] = Encoding.readInt(image, getChildOffset(index));
+        }
+        return children;
+    }
+
+    /** Returns the offset of the pointer to the first overflow page of cell {@code index}, or 0 if it has none. */
+    int findOverflowOffset(int index, PayloadStore payloads) throws DatabaseFormatException {
+        if (!isLeaf && !isIndex) {
+            return 0;
+        }
+        int sizeOffset = getCellOffset(index) + (isLeaf ? 0 : TreePage.CHILD_POINTER_SIZE);
+        long payloadSize = Encoding.readVarint(image, sizeOffset);
+        if (payloads.isValidSize(payloadSize) && payloadSize <= payloads.maxLocalSize) {
+            return 0;
+        }
+        int sizeEnd = Encoding.skipVarint(image, sizeOffset);
+        int cellEnd = (isIndex ? sizeEnd : Encoding.skipVarint(image, sizeEnd))
+                + payloads.getStoredSize((int) payloadSize);
+        if (!payloads.isValidSize(payloadSize) || cellEnd > pages.pageSize) {
+            throw new DatabaseFormatException(pageNumber, "cell " + index + " has a payload size of " + payloadSize);
+        }
+        return cellEnd - Integer.BYTES;
+    }
+
+    private int getCellOffset(int index) throws DatabaseFormatException {
+        int offset = Encoding.readShort(image, pointersOffset + 2 * index);
+        if (offset + TreePage.CHILD_POINTER_SIZE > pages.pageSize) {
+            throw new DatabaseFormatException(pageNumber, "cell " + index + " starts at offset " + offset);
+        }
+        return offset;
+    }
+}

@@ -1,0 +1,17 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+
+/**
+ * Stores the new pages of a {@link ShadowEditor} before its commit, under page numbers that no reader uses. A page is written
+ * once, and keeps its content even if another connection commits a page with that number.
+ */
+public interface ShadowFile {
+    /** The caller may reuse {@code content}. */
+    void writePage(int pageNumber, byte[] content) throws IOException;
+
+    void readPage(int pageNumber, byte[] target) throws IOException;
+
+    /** Returns the greatest number of a written page, or 0. A commit may include all pages up to it without writing them. */
+    int getLastPageNumber();
+}

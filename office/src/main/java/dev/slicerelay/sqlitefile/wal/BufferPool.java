@@ -1,0 +1,30 @@
+package dev.slicerelay.sqlitefile.wal;
+
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Direct buffers of one size, aligned for direct I/O. Only a full garbage collection, which may never happen, would free a buffer
+ * that a long transaction has used. Thread-safe.
+ */
+final class BufferPool {
+    private final int byteCount;
+    private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
+
+    BufferPool(int byteCount) {
+        this.byteCount = byteCount;
+    }
+
+    ByteBuffer acquireBuffer() {
+        ByteBuffer free = freeBuffers.poll();
+        return free != null
+                ? free
+                : ByteBuffer.allocateDirect(byteCount + 2 * DirectFile.BLOCK_BYTES)
+                        .alignedSlice(DirectFile.BLOCK_BYTES);
+    }
+
+    void releaseBuffer(ByteBuffer buffer) {
+        freeBuffers.add(buffer);
+    }
+}

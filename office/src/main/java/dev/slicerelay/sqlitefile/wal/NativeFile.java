@@ -1,0 +1,190 @@
+package dev.slicerelay.sqlitefile.wal;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+
+/**
+ * A file descriptor of Linux on x86-64, with the calls that the JDK lacks. An interrupt does not close it. Thread-safe.
+ *
+ * <p>All calls share one method handle, because each signature costs an office CPU time and memory to link.
+ */
+@SuppressWarnings("restricted")
+public final class NativeFile implements Closeable {
+    /** An argument of {@code posix_fadvise}. */
+    public enum Advice {
+        NORMAL(0),
+        RANDOM(1),
+        WILL_NEED(3),
+        DONT_NEED(4);
+
+        private final int code;
+
+        Advice(int code) {
+            this.code = code;
+        }
+    }
+
+    private static final int O_RDWR_CLOEXEC = 2 | 0x80000;
+    private static final int F_GETLK = 5;
+    private static final int F_OFD_GETLK = 36;
+    private static final int F_OFD_SETLK = 37;
+    private static final short F_WRLCK = 1;
+    private static final short F_UNLCK = 2;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
+    private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+    private static final int EINTR = 4;
+    private static final int EAGAIN = 11;
+    private static final int EACCES = 13;
+
+    private static final SymbolLookup LIBC = Linker.nativeLinker().defaultLookup();
+    private static final MethodHandle CALL = Linker.nativeLinker()
+            .downcallHandle(
+                    FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                    Linker.Option.captureCallState("errno"),
+                    Linker.Option.firstVariadicArg(2));
+
+    private static final MemorySegment OPEN = LIBC.findOrThrow("open");
+    private static final MemorySegment CLOSE = LIBC.findOrThrow("close");
+    private static final MemorySegment PREAD = LIBC.findOrThrow("pread");
+    private static final MemorySegment PWRITE = LIBC.findOrThrow("pwrite");
+    private static final MemorySegment FCNTL = LIBC.findOrThrow("fcntl");
+    private static final MemorySegment FTRUNCATE = LIBC.findOrThrow("ftruncate");
+    private static final MemorySegment FADVISE = LIBC.findOrThrow("posix_fadvise");
+    private static final MemorySegment SYNC_FILE_RANGE = LIBC.findOrThrow("sync_file_range");
+    private static final MemorySegment STRERROR = LIBC.findOrThrow("strerror");
+
+    private final Path path;
+    private final int descriptor;
+    // Guarded by this.
+    private final ByteBuffer errorNumber = allocateStruct(Long.BYTES);
+    private final MemorySegment errorNumberSegment = MemorySegment.ofBuffer(errorNumber);
+    private final ByteBuffer lock = allocateStruct(32);
+
+    /** Opens an existing file for reading and writing. */
+    public NativeFile(Path path) throws IOException {
+        this.path = path;
+        byte[] name = path.toString().getBytes(System.getProperty("sun.jnu.encoding", UTF_8.name()));
+        ByteBuffer string = ByteBuffer.allocateDirect(name.length + 1).put(0, name);
+        descriptor = checkResult("open", callFunction(OPEN, getAddress(string), O_RDWR_CLOEXEC, 0, 0));
+        Reference.reachabilityFence(string);
+    }
+
+    private static ByteBuffer allocateStruct(int byteCount) {
+        return ByteBuffer.allocateDirect(byteCount).order(ByteOrder.nativeOrder());
+    }
+
+    private static long getAddress(ByteBuffer buffer) {
+        return MemorySegment.ofBuffer(buffer).address();
+    }
+
+    /** Returns the result of a function that returns an {@code int} or a small size, or the negated {@code errno}. */
+    private synchronized int callFunction(MemorySegment function, long first, long second, long third, long fourth) {
+        int result;
+        do {
+            result = (int) invokeFunction(function, first, second, third, fourth);
+        } while (result < 0 && errorNumber.getInt(0) == EINTR);
+        return result < 0 ? -errorNumber.getInt(0) : result;
+    }
+
+    private synchronized long invokeFunction(MemorySegment function, long first, long second, long third, long fourth) {
+        try {
+            return (long) CALL.invokeExact(function, errorNumberSegment, first, second, third, fourth);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call the C library for " + path, e);
+        }
+    }
+
+    private int checkResult(String action, int result) throws IOException {
+        if (result < 0) {
+            MemorySegment message = MemorySegment.ofAddress(invokeFunction(STRERROR, -result, 0, 0, 0));
+            throw new IOException("cannot " + action + " " + path + ": "
+                    + message.reinterpret(Integer.MAX_VALUE).getString(0));
+        }
+        return result;
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    /** Reads up to {@code length} bytes to the start of {@code target}, a direct buffer at position 0. Returns 0 at the end. */
+    int readBytes(long offset, ByteBuffer target, int length) throws IOException {
+        int count = Math.min(length, target.capacity());
+        int result = checkResult("read", callFunction(PREAD, descriptor, getAddress(target), count, offset));
+        Reference.reachabilityFence(target);
+        return result;
+    }
+
+    /** Writes the first {@code length} bytes of {@code source}, a direct buffer at position 0. */
+    void writeBytes(long offset, ByteBuffer source, int length) throws IOException {
+        long address = getAddress(source.slice(0, length));
+        for (int index = 0; index < length; ) {
+            index += checkResult(
+                    "write", callFunction(PWRITE, descriptor, address + index, length - index, offset + index));
+        }
+        Reference.reachabilityFence(source);
+    }
+
+    void truncateFile(long length) throws IOException {
+        checkResult("truncate", callFunction(FTRUNCATE, descriptor, length, 0, 0));
+    }
+
+    /** Sends the range's dirty pages to the disk. That makes nothing durable. */
+    void startWriteback(long offset, long length) throws IOException {
+        checkResult("write", callFunction(SYNC_FILE_RANGE, descriptor, offset, length, SYNC_FILE_RANGE_WRITE));
+    }
+
+    void awaitWriteback(long offset, long length) throws IOException {
+        checkResult("write", callFunction(SYNC_FILE_RANGE, descriptor, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT));
+    }
+
+    /** A {@code length} of 0 extends to the end of the file. Advice affects only speed, so a failure is ignored. */
+    public void adviseRange(long offset, long length, Advice advice) {
+        invokeFunction(FADVISE, descriptor, offset, length, advice.code);
+    }
+
+    /** Like {@link #adviseRange}, for all reads through another descriptor of this process. */
+    public void adviseDescriptor(int otherDescriptor, Advice advice) {
+        invokeFunction(FADVISE, otherDescriptor, 0, 0, advice.code);
+    }
+
+    /** The lock belongs to this descriptor, so it also conflicts with the POSIX locks of this process. */
+    synchronized boolean tryLockByte(int offset) throws IOException {
+        int result = controlLock(F_OFD_SETLK, F_WRLCK, offset);
+        return result != -EAGAIN && result != -EACCES && checkResult("lock", result) == 0;
+    }
+
+    synchronized void unlockByte(int offset) throws IOException {
+        checkResult("unlock", controlLock(F_OFD_SETLK, F_UNLCK, offset));
+    }
+
+    /** Returns whether another process holds a lock on the byte, or with {@code includesOwnProcess} any other descriptor. */
+    synchronized boolean isByteLocked(int offset, boolean includesOwnProcess) throws IOException {
+        checkResult("test a lock of", controlLock(includesOwnProcess ? F_OFD_GETLK : F_GETLK, F_WRLCK, offset));
+        return lock.getShort(0) != F_UNLCK;
+    }
+
+    private synchronized int controlLock(int command, short type, int offset) {
+        // struct flock has the type, SEEK_SET, the start, the length and a process id.
+        lock.putShort(0, type).putLong(8, offset).putLong(16, 1).putInt(24, 0);
+        return callFunction(FCNTL, descriptor, command, getAddress(lock), 0);
+    }
+
+    /** Releases all POSIX locks that the process has on the file. No other call may follow. */
+    @Override
+    public void close() {
+        invokeFunction(CLOSE, descriptor, 0, 0, 0);
+    }
+}
