@@ -1,5 +1,7 @@
 package dev.slicerelay.sqlitefile;
 
+import java.util.Comparator;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -46,6 +48,25 @@ class ChangeSorterTest {
             }
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RTRIM, 'a ', 'a '", "NOCASE, a, A"})
+    void keepsEntriesThatDifferOnlyLateInTheirSecondField(
+            Collation collation, String even, String odd, @TempDir Path directory) throws IOException {
+        try (SortSpace space = new SortSpace(directory, 1 << 20)) {
+            ChangeSorter sorter = new ChangeSorter(
+                    space, KeyOrder.createIndexOrder(new Collation[] {collation, Collation.BINARY}, new boolean[2]));
+            for (int number = 29; number >= 10; number--) {
+                TestRecords.addEntry(sorter, List.of(number % 2 == 0 ? even : odd, "common prefix " + number), false);
+            }
+
+            List<Object> secondFields = new ArrayList<>();
+            for (ChangeCursor change = sorter.openCursor(); change.advanceChange(); ) {
+                secondFields.add(TestRecords.decodeChange(change).get(1));
+            }
+            assertThat(secondFields).hasSize(20).isSortedAccordingTo(Comparator.comparing(Object::toString));
+        }
     }
 
     /** A sorter of rows, or of entries that hold the quotient and remainder of a key, and its expected content. */
