@@ -472,8 +472,9 @@ public final class LocalValues {
             return "";
         }
         // A cast of NULL to a NOT NULL domain would fail.
-        return " AND " + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " IS DISTINCT FROM "
-                + (constant.equals("NULL") ? constant : syntax.formatSavedValue(constant, column));
+        // On the right side, SQLite would take TRUE and FALSE for tests of the truth value.
+        return " AND " + (constant.equals("NULL") ? constant : syntax.formatSavedValue(constant, column))
+                + " IS DISTINCT FROM " + syntax.formatSavedValue(qualifyColumn(column.name()), column);
     }
 
     /** Returns a scalar subquery for {@code output} of the entry {@code v} of the row {@code p}. */

@@ -109,6 +109,20 @@ class PageMergeTest {
     }
 
     @Test
+    void savesValuesThatOnlyHaveTheTruthValueOfTheirDefault() throws SQLException {
+        office.deliverChanges("+product|1|a|saw|null");
+        office.executeSql(
+                "ALTER TABLE product ADD stock DEFAULT TRUE",
+                "ALTER TABLE product ADD note DEFAULT FALSE",
+                "UPDATE product SET stock = 12, note = 'fragile'");
+
+        office.deliverChanges("-product|1");
+        office.deliverChanges("+product|1|a|saw|null");
+
+        assertThat(office.queryRows("SELECT stock, note FROM product")).containsExactly("12|fragile");
+    }
+
+    @Test
     void indexCreatedWhileRowsArePreparedRepeatsTheMerge() throws SQLException {
         loadShop();
 
