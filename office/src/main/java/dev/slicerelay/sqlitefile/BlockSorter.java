@@ -115,7 +115,8 @@ final class BlockSorter {
             return false;
         }
         block.wrapKey((int) elements[fromIndex], firstKey, 1);
-        // After an exact high key, a comparison takes the low key for the second field, even if the bytes of the first differ.
+        // After an exact high key, a comparison takes the low key for the second field, even if the bytes of the first
+        // differ.
         if (firstKey.getSerialType(0) < SerialTypes.EMPTY_BLOB
                 || KeyOrder.isExact(block.highKeys[(int) elements[fromIndex]])) {
             return false;

@@ -34,7 +34,8 @@ public final class ConcurrentChanges {
     }
 
     /** {@code previousTreePages} caches the pages of the base's b-trees by their roots. */
-    ConcurrentChanges(ShadowPageStore shadow, PageStore next, BitSet writtenPages, Map<Integer, BitSet> previousTreePages) {
+    ConcurrentChanges(
+            ShadowPageStore shadow, PageStore next, BitSet writtenPages, Map<Integer, BitSet> previousTreePages) {
         this.shadow = shadow;
         this.next = next;
         this.writtenPages = writtenPages;
@@ -87,8 +88,8 @@ public final class ConcurrentChanges {
     void advanceTreePages() {
         previousTreePages
                 .entrySet()
-                .removeIf(tree ->
-                        !differences.containsKey(tree.getKey()) && tree.getValue().intersects(writtenPages));
+                .removeIf(tree -> !differences.containsKey(tree.getKey())
+                        && tree.getValue().intersects(writtenPages));
         differences.forEach((root, difference) -> previousTreePages.put(root, difference.allNextPages()));
     }
 
@@ -127,7 +128,8 @@ public final class ConcurrentChanges {
     }
 
     /** Looks up each record on {@code pages} of {@code version} in the other version. */
-    private void matchRecords(PageStore version, BitSet pages, int rootPageNumber, KeyOrder order, MatchListener listener)
+    private void matchRecords(
+            PageStore version, BitSet pages, int rootPageNumber, KeyOrder order, MatchListener listener)
             throws IOException {
         TreePage page = new TreePage(new PayloadStore(version, order), new CellComparator(order));
         TreeCursor other = new TreeCursor(new PayloadStore(version == next ? previous : next, order), rootPageNumber);

@@ -69,8 +69,8 @@ final class RawPage {
             return 0;
         }
         int sizeEnd = Encoding.skipVarint(image, sizeOffset);
-        int cellEnd = (isIndex ? sizeEnd : Encoding.skipVarint(image, sizeEnd))
-                + payloads.getStoredSize((int) payloadSize);
+        int cellEnd =
+                (isIndex ? sizeEnd : Encoding.skipVarint(image, sizeEnd)) + payloads.getStoredSize((int) payloadSize);
         if (!payloads.isValidSize(payloadSize) || cellEnd > pages.pageSize) {
             throw new DatabaseFormatException(pageNumber, "cell " + index + " has a payload size of " + payloadSize);
         }

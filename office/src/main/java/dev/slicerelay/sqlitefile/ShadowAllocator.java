@@ -80,7 +80,8 @@ final class ShadowAllocator {
                 }
             }
             pageNumber = extent.next++;
-        } while (pageNumber == lockBytePageNumber || (pageNumber < loggedPages.length() && loggedPages.get((int) pageNumber)));
+        } while (pageNumber == lockBytePageNumber
+                || (pageNumber < loggedPages.length() && loggedPages.get((int) pageNumber)));
         return pageNumber;
     }
 
@@ -95,7 +96,8 @@ final class ShadowAllocator {
                 if (end - start >= minRunLength || (start == searchStart && end - start >= blockLength)) {
                     boolean isAligned = end - start >= 2 * blockLength;
                     extent.next = isAligned ? alignPage(start) : start;
-                    extent.end = Math.min(extent.next + extent.length, isAligned ? alignPage(end + 1L) - blockLength : end);
+                    extent.end =
+                            Math.min(extent.next + extent.length, isAligned ? alignPage(end + 1L) - blockLength : end);
                     searchStart = (int) extent.end;
                     candidates.clear((int) extent.next, searchStart);
                     return true;

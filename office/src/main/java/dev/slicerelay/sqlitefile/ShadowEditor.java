@@ -1,6 +1,5 @@
 package dev.slicerelay.sqlitefile;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes b-trees without the write lock, by shadow paging: it overwrites no page of the committed version that it reads, its
@@ -67,7 +67,8 @@ public final class ShadowEditor extends DatabaseEditor {
         PageStore next = new PageStore(source);
         int headerSize = PageStore.DATABASE_HEADER_SIZE;
         if (next.getSchemaCookie() != base.getSchemaCookie()
-                || !Arrays.equals(base.firstPage, headerSize, base.pageSize, next.firstPage, headerSize, base.pageSize)) {
+                || !Arrays.equals(
+                        base.firstPage, headerSize, base.pageSize, next.firstPage, headerSize, base.pageSize)) {
             throw new ConflictException("another program has changed the database's schema");
         }
         BitSet changedPages = (BitSet) writtenPages.clone();
@@ -87,12 +88,12 @@ public final class ShadowEditor extends DatabaseEditor {
     }
 
     /** Finds the pages of the claimed b-trees that only the base has, and those that only the next version has. */
-    private void collectDifferingPages(ConcurrentChanges changes, BitSet supersededPages, BitSet succeedingPages) throws IOException {
+    private void collectDifferingPages(ConcurrentChanges changes, BitSet supersededPages, BitSet succeedingPages)
+            throws IOException {
         for (Map.Entry<Integer, KeyOrder> tree : pages.claimedTrees.entrySet()) {
             ConcurrentChanges.Difference difference = changes.findDifference(tree.getKey());
             if (difference != null) {
-                changes.collectPages(
-                        changes.previous, tree.getValue(), difference.previousPages(), supersededPages);
+                changes.collectPages(changes.previous, tree.getValue(), difference.previousPages(), supersededPages);
                 changes.collectPages(changes.next, tree.getValue(), difference.nextPages(), succeedingPages);
             }
         }
@@ -135,7 +136,8 @@ public final class ShadowEditor extends DatabaseEditor {
         Map<Integer, Integer> movedRoots = relocatePages(displacedPages);
 
         pages.releasedPages.andNot(supersededPages);
-        if (pages.releasedPages.intersects(changes.writtenPages) || pages.releasedPages.intersects(changes.next.freePages)) {
+        if (pages.releasedPages.intersects(changes.writtenPages)
+                || pages.releasedPages.intersects(changes.next.freePages)) {
             throw new ConflictException("another program has changed a page of a row that the delivery replaces");
         }
         pages.releasedPages.or(succeedingPages);

@@ -134,7 +134,10 @@ final class ShadowPageStore extends PageStore {
     void addOverflowOwners(BitSet pages) {
         BitSet released = pages.get(0, overflowOwners.length);
         released.and(releasedPages);
-        released.stream().map(page -> overflowOwners[page]).filter(owner -> owner > 1).forEach(pages::set);
+        released.stream()
+                .map(page -> overflowOwners[page])
+                .filter(owner -> owner > 1)
+                .forEach(pages::set);
     }
 
     /** {@code next} must have every shared page unchanged, and use no private one. {@link #releasedPages} must refer to it. */

@@ -62,7 +62,9 @@ public final class CheckpointExclusion implements Closeable {
 
     private void watchHeader() {
         try {
-            for (LockSupport.parkNanos(WATCH_INTERVAL.toNanos()); isHeld; LockSupport.parkNanos(WATCH_INTERVAL.toNanos())) {
+            for (LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
+                    isHeld;
+                    LockSupport.parkNanos(WATCH_INTERVAL.toNanos())) {
                 readHeader();
             }
         } catch (IOException e) {

@@ -36,7 +36,8 @@ final class ConcurrentReferences {
     void validateAddedChildren(BoundReference key, DatabaseEditor editor) throws IOException {
         TreeLayout parentTree = requireNonNull(key.parentTree());
         TreeLayout childTree = requireNonNull(key.childTree());
-        List<Integer> positions = childTree.isKeyedByRowid() ? childTree.fields() : childTree.findPositions(key.childFields());
+        List<Integer> positions =
+                childTree.isKeyedByRowid() ? childTree.fields() : childTree.findPositions(key.childFields());
         TreeProbe mergedParents = new TreeProbe(editor, catalog, parentTree);
         TreeProbe committedParents =
                 new TreeProbe(changes.openNextCursor(catalog.getRootPage(parentTree), parentTree.order()), parentTree);

@@ -1,9 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import dev.slicerelay.sqlitefile.KeyOrder;
-import dev.slicerelay.sqlitefile.ConcurrentChanges;
-import java.util.Set;
-import java.util.HashSet;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -20,7 +16,9 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.RowStub;
+import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
@@ -28,8 +26,10 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -206,8 +206,10 @@ final class DeliveryMerge {
             if (localChanges.findChangedRows()) {
                 Table table = schema.getTable(converter.getKey());
                 DeliveryMerge followUp = new DeliveryMerge(dialect, schema, catalog, space);
-                int entryRoot = catalog.getRootPage(catalog.getLayout(SavedValues.ENTRY_TABLE).tree());
-                followUp.addSavedEntries(editor.openCursor(entryRoot, KeyOrder.ROWID).findMaxRowid());
+                int entryRoot = catalog.getRootPage(
+                        catalog.getLayout(SavedValues.ENTRY_TABLE).tree());
+                followUp.addSavedEntries(
+                        editor.openCursor(entryRoot, KeyOrder.ROWID).findMaxRowid());
                 TableMerge merge = followUp.createMerge(table, layout.withoutDeclineReasons());
                 localChanges.mergeChangedRows(editor, merge.getLocalFields(), createLocalUpdate(table, merge));
                 followUp.mergeOwnTables(editor);

@@ -2,13 +2,10 @@ package dev.slicerelay.office.apply.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.sqlitefile.ChangeCursor;
-import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.ConflictException;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.RecordReader;
-import dev.slicerelay.sqlitefile.SortSpace;
 import dev.slicerelay.sqlitefile.TreeCursor;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -39,7 +36,8 @@ final class LocalChanges {
         for (TreeLayout index : layout.indexes()) {
             changes.compareTree(catalog.getRootPage(index), index.order(), (_, removed, added) -> {
                 RecordReader entry = added != null ? added : requireRow(removed);
-                RecordReader key = Fields.selectFields(0, entry, index.findPositions(layout.tree().fields()));
+                RecordReader key = Fields.selectFields(
+                        0, entry, index.findPositions(layout.tree().fields()));
                 requireRow(rows.findRecord(layout.tree().isKeyedByRowid() ? key.getInteger(0) : 0, key));
                 changes.includeRecord(rootPage, rows);
             });
@@ -67,8 +65,7 @@ final class LocalChanges {
     void mergeChangedRows(DatabaseEditor editor, LocalFields localFields, TableMerge update)
             throws IOException, SQLException {
         List<Integer> keyFields = update.getRows().getKeyFields();
-        TreeProbe mergedKeys =
-                new TreeProbe(editor, catalog, requireNonNull(layout.findUniqueTree(keyFields)));
+        TreeProbe mergedKeys = new TreeProbe(editor, catalog, requireNonNull(layout.findUniqueTree(keyFields)));
         changes.compareTree(rootPage, layout.tree().order(), (rowid, previousRecord, record) -> {
             RecordReader previousRow = localFields.completeRecord(requireRow(previousRecord));
             RecordReader row = update.getLocalFields().completeRecord(requireRow(record));

@@ -69,7 +69,8 @@ final class PageCommitter {
             throw new MergeDeclinedException(unsupportedReason);
         }
         for (int conflictCount = 0; ; conflictCount++) {
-            try (SortSpace space = new SortSpace(Objects.requireNonNull(access.getPath().getParent()), SORT_MEMORY_BYTES)) {
+            try (SortSpace space =
+                    new SortSpace(Objects.requireNonNull(access.getPath().getParent()), SORT_MEMORY_BYTES)) {
                 PageEdit<T> edit = runUncommitted(() -> preparation.prepareEdit(space));
                 T result = conflictCount < MAX_CONFLICT_COUNT ? tryCommitShadowed(access, edit, pollWrites) : null;
                 return result != null ? result : commitInPlace(access, edit, pollWrites);

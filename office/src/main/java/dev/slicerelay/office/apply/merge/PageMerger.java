@@ -7,12 +7,12 @@ import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.rows.PlaceholderRows;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.ConflictException;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.ShadowEditor;
 import dev.slicerelay.sqlitefile.SortSpace;
-import dev.slicerelay.protocol.SchemaCodec;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Map;
@@ -155,7 +155,8 @@ public final class PageMerger {
 
         @Override
         public void rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
-            Map<Integer, Integer> movedRoots = editor.rebaseChanges(changes, delivery.mergeLocalChanges(editor, changes));
+            Map<Integer, Integer> movedRoots =
+                    editor.rebaseChanges(changes, delivery.mergeLocalChanges(editor, changes));
             if (creation != null) {
                 creation.rebaseObjects(editor, space, movedRoots);
             }

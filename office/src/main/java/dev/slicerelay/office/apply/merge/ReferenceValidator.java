@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
@@ -10,6 +9,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
 import dev.slicerelay.sqlitefile.ChangeCursor;
+import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;

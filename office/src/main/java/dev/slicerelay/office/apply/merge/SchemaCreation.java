@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;

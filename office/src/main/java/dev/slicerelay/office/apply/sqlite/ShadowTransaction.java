@@ -116,7 +116,8 @@ public final class ShadowTransaction implements AutoCloseable {
             WalIndexHeader header = held.readHeader();
             session.queryLong("PRAGMA schema_version");
             if (held.readHeader().hasSameCommit(header)) {
-                return new CommittedVersion(log.files().getWalFiles(), log.files().getPrefetchingFile(), header);
+                return new CommittedVersion(
+                        log.files().getWalFiles(), log.files().getPrefetchingFile(), header);
             }
             endSnapshot();
         }

@@ -36,12 +36,10 @@ final class ConcurrentWriter {
             }
         });
         try {
-            office.deliverChunks(
-                    () -> {
-                        writer.attemptCount++;
-                        return chunks.iterator();
-                    },
-                    writer::runBatch);
+            office.deliverChunks(chunks, () -> {
+                writer.attemptCount++;
+                writer.runBatch();
+            });
         } finally {
             FileOperations.setSyncListener(_ -> {});
             office.executeSql("PRAGMA busy_timeout = 5000");
@@ -77,7 +75,7 @@ final class ConcurrentWriter {
         return executedStatements;
     }
 
-    /** Returns how often the office has read the chunks. That is once if its first attempt to merge them has succeeded. */
+    /** Returns how often the office has applied all rows. */
     int getAttemptCount() {
         return attemptCount;
     }

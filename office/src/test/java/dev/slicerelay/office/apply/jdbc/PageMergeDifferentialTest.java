@@ -90,7 +90,9 @@ class PageMergeDifferentialTest {
                     assertThat(merged.findMergeWarning())
                             .as("delivery %d", delivery)
                             .isEmpty();
-                    assertThat(writer.getAttemptCount()).as("delivery %d", delivery).isOne();
+                    assertThat(writer.getAttemptCount())
+                            .as("delivery %d", delivery)
+                            .isOne();
                 }
                 assertSameContent(merged, reference, delivery);
 

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.CHECK;
 import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.deliverNext;
 import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.getHorizon;
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills and I/O errors during merged deliveries. */
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")

@@ -107,7 +107,8 @@ final class RandomLocalAdditions {
                         case 1 -> List.of("DELETE FROM filler WHERE id % 3 = " + random.nextInt(3));
                         case 2 -> List.of("PRAGMA wal_checkpoint(TRUNCATE)");
                         case 3 -> childInserts.isEmpty() ? List.of() : List.of(slice.drawElement(childInserts));
-                        default -> drawLocalUpdate(slice.drawElement(slice.getSchema().tables()));
+                        default ->
+                            drawLocalUpdate(slice.drawElement(slice.getSchema().tables()));
                     });
         }
         return statements;

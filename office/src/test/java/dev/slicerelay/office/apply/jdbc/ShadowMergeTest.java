@@ -59,8 +59,9 @@ class ShadowMergeTest {
 
     /** Each element of {@code batches} has statements that are separated by semicolons. Returns the number of attempts. */
     private int deliverBeside(List<String> changes, String... batches) throws SQLException {
-        List<List<String>> statements =
-                Arrays.stream(batches).map(batch -> List.of(batch.split(";", -1))).toList();
+        List<List<String>> statements = Arrays.stream(batches)
+                .map(batch -> List.of(batch.split(";", -1)))
+                .toList();
         return ConcurrentWriter.deliverChunks(office, office.encodeChanges(changes), statements)
                 .getAttemptCount();
     }
@@ -96,7 +97,8 @@ class ShadowMergeTest {
     void writesEveryPageToTheWalBesideAnotherProcessThatKeepsAReadLock() throws Exception {
         loadProducts("x".repeat(500));
         try (ChildProcess shipper = startShell()) {
-            assertThat(shipper.requestReply("BEGIN;SELECT count(*) FROM product")).isEqualTo("2000");
+            assertThat(shipper.requestReply("BEGIN;SELECT count(*) FROM product"))
+                    .isEqualTo("2000");
 
             assertThat(countFramesOfUpdate()).isGreaterThan(500);
             assertThat(shipper.requestReply("SELECT max(name) FROM product")).startsWith("x");
@@ -115,12 +117,15 @@ class ShadowMergeTest {
         try (SqlSession reader = SqliteSessions.openSession(file.toString(), "PRAGMA cache_size = 1", "BEGIN")) {
             reader.queryLong("PRAGMA schema_version");
             for (char letter = 'b'; letter < 'e'; letter++) {
-                office.deliverChanges(listProducts('~', 0, String.valueOf(letter).repeat(100)));
+                office.deliverChanges(
+                        listProducts('~', 0, String.valueOf(letter).repeat(100)));
                 office.executeSql(statement);
             }
 
-            assertThat(reader.queryLong("SELECT count(*) FROM product WHERE name GLOB 'a*'")).isEqualTo(ROW_COUNT);
-            assertThat(reader.queryLong("SELECT integrity_check = 'ok' FROM pragma_integrity_check")).isOne();
+            assertThat(reader.queryLong("SELECT count(*) FROM product WHERE name GLOB 'a*'"))
+                    .isEqualTo(ROW_COUNT);
+            assertThat(reader.queryLong("SELECT integrity_check = 'ok' FROM pragma_integrity_check"))
+                    .isOne();
         }
     }
 
@@ -186,7 +191,8 @@ class ShadowMergeTest {
                 "ALTER TABLE product ADD shelf",
                 "CREATE TRIGGER audit AFTER UPDATE ON product BEGIN INSERT INTO sale VALUES (new.id, NULL); END");
 
-        assertThat(deliverBeside(listProducts('+', 1, "y"), "UPDATE product SET shelf = 1 WHERE id = 8")).isOne();
+        assertThat(deliverBeside(listProducts('+', 1, "y"), "UPDATE product SET shelf = 1 WHERE id = 8"))
+                .isOne();
 
         assertThat(office.queryRows("SELECT id FROM product JOIN sale ON product_id = id WHERE shelf = 1"))
                 .containsExactly("8");
@@ -269,7 +275,8 @@ class ShadowMergeTest {
 
         assertThat(attemptCount).isEqualTo(3);
         assertThat(office.findMergeWarning()).isEmpty();
-        assertThat(office.queryRows("SELECT count(*) FROM product WHERE name = 'y'")).containsExactly("2000");
+        assertThat(office.queryRows("SELECT count(*) FROM product WHERE name = 'y'"))
+                .containsExactly("2000");
     }
 
     @Test
@@ -334,7 +341,8 @@ class ShadowMergeTest {
             assertThat(largeOffice.findMergeWarning()).isEmpty();
             assertThat(Files.size(large)).isGreaterThan((1 << 30) + 100L * pageSize);
             assertThat(largeOffice.queryRows("PRAGMA integrity_check(product)")).containsExactly("ok");
-            assertThat(largeOffice.queryRows("SELECT count(*) FROM dbstat WHERE pageno = " + ((1 << 30) / pageSize + 1)))
+            assertThat(largeOffice.queryRows(
+                            "SELECT count(*) FROM dbstat WHERE pageno = " + ((1 << 30) / pageSize + 1)))
                     .containsExactly("0");
         }
     }

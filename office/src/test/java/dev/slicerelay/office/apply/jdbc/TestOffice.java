@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.CopyText;
@@ -37,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /**

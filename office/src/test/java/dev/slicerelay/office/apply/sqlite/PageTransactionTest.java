@@ -300,7 +300,8 @@ class PageTransactionTest {
     @Test
     void firstCommitOverwritesACommitThatWasSyncedButNotPublished() throws Exception {
         writer.getSession().executeSql("BEGIN IMMEDIATE");
-        WalTransaction killed = new WalTransaction(writer.getLog().files().getWalFiles(), writer.getLog().files().getPrefetchingFile(), () -> true);
+        WalTransaction killed = new WalTransaction(
+                writer.getLog().files().getWalFiles(), writer.getLog().files().getPrefetchingFile(), () -> true);
         FileOperations.setSyncListener(_ -> {
             throw new IllegalStateException("killed");
         });
@@ -330,7 +331,9 @@ class PageTransactionTest {
                 long walLength = wal.length();
                 writer.getSession().executeSql("BEGIN IMMEDIATE");
                 WalTransaction pages = new WalTransaction(
-                        new WalFiles(files.database(), files.walPath(), wal, files.directWal(), walIndex), writer.getLog().files().getPrefetchingFile(), () -> true);
+                        new WalFiles(files.database(), files.walPath(), wal, files.directWal(), walIndex),
+                        writer.getLog().files().getPrefetchingFile(),
+                        () -> true);
                 try {
                     pages.commitPages(PageEdits.writeChanges(
                             pages, directory, INCREMENT, "UPDATE item SET content = zeroblob(300) WHERE id < 2500"));
@@ -393,7 +396,8 @@ class PageTransactionTest {
     /** Leaves the SQL transaction open. */
     private WalIndexHeader publishIncrement() throws SQLException, IOException {
         writer.getSession().executeSql("BEGIN IMMEDIATE");
-        try (WalTransaction pages = new WalTransaction(writer.getLog().files().getWalFiles(), writer.getLog().files().getPrefetchingFile(), () -> true)) {
+        try (WalTransaction pages = new WalTransaction(
+                writer.getLog().files().getWalFiles(), writer.getLog().files().getPrefetchingFile(), () -> true)) {
             pages.commitPages(PageEdits.writeChanges(pages, directory, INCREMENT));
             return requireNonNull(pages.getPublishedHeader());
         }
