@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -151,8 +151,9 @@ public final class ShadowEditor extends DatabaseEditor {
         Map<Integer, Integer> movedRoots = new HashMap<>();
         PageRelocator relocator = new PageRelocator(pages, displacedPages);
         for (int pass = 0; pass < 2 && !displacedPages.isEmpty(); pass++) {
-            for (int root : List.copyOf(pages.claimedTrees.keySet())) {
-                int newRoot = relocator.relocateTree(root, pages.claimedTrees.get(root));
+            for (Map.Entry<Integer, KeyOrder> tree : new LinkedHashMap<>(pages.claimedTrees).entrySet()) {
+                int root = tree.getKey();
+                int newRoot = relocator.relocateTree(root, tree.getValue());
                 if (newRoot != root) {
                     movedRoots.put(root, newRoot);
                 }

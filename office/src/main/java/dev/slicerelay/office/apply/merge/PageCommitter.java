@@ -13,6 +13,7 @@ import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,9 +93,9 @@ final class PageCommitter {
             throws IOException, SQLException {
         ShadowTransaction transaction = access.createShadowTransaction(pollWrites);
         try (Closer closer = new Closer(transaction::close)) {
-            String reason = runUncommitted(transaction::tryBegin);
-            if (reason != null) {
-                LOG.info("A page merge writes through the WAL, under the write lock: {}", reason);
+            Optional<String> reason = runUncommitted(transaction::tryBegin);
+            if (reason.isPresent()) {
+                LOG.info("A page merge writes through the WAL, under the write lock: {}", reason.get());
                 return null;
             }
             T result = runUncommitted(() -> writeShadowed(transaction, edit));
@@ -137,12 +138,12 @@ final class PageCommitter {
         }
     }
 
-    private interface Step<T extends @Nullable Object> {
+    private interface Step<T> {
         T run() throws IOException, SQLException;
     }
 
     /** Turns a failure into a decline, except a conflict and one, such as a lock timeout, after which the delivery is retried. */
-    private <T extends @Nullable Object> T runUncommitted(Step<T> step) throws ConflictException, SQLException {
+    private <T> T runUncommitted(Step<T> step) throws ConflictException, SQLException {
         try {
             return step.run();
         } catch (ConflictException e) {

@@ -13,6 +13,7 @@ import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,14 +58,14 @@ public final class ShadowTransaction implements AutoCloseable {
         this.pollWrites = pollWrites;
     }
 
-    /** Returns null, or why the pages must be written through the WAL instead. */
-    public @Nullable String tryBegin() throws IOException, SQLException {
+    /** Returns why the pages must be written through the WAL instead, if they must. */
+    public Optional<String> tryBegin() throws IOException, SQLException {
         if (session.hasRows("SELECT 1 FROM sqlite_schema WHERE name IN ('_litestream_seq', '_litestream_lock')")) {
-            return "Litestream ships the WAL";
+            return Optional.of("Litestream ships the WAL");
         }
         exclusion = log.writeLock().excludeCheckpoints(log.files().getNativeWalIndex(), CHECKPOINT_TIMEOUT);
         if (exclusion == null) {
-            return "another program is running a long checkpoint";
+            return Optional.of("another program is running a long checkpoint");
         }
 
         // This commit makes all earlier ones durable, and keeps the WAL from restarting. It also overwrites any that a
@@ -73,7 +74,9 @@ public final class ShadowTransaction implements AutoCloseable {
         pollWrites.run();
         log.commitPrimingWrite();
         pollWrites.run();
-        return awaitReaders(exclusion) ? null : "another program keeps a read transaction open, and may ship the WAL";
+        return awaitReaders(exclusion)
+                ? Optional.empty()
+                : Optional.of("another program keeps a read transaction open, and may ship the WAL");
     }
 
     /** A program that ships the WAL holds a read lock, so that the WAL does not restart. It would miss the pages in the file. */
