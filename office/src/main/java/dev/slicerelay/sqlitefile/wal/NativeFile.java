@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 
 /**
@@ -75,10 +76,13 @@ public final class NativeFile implements Closeable {
     /** Opens an existing file for reading and writing. */
     public NativeFile(Path path) throws IOException {
         this.path = path;
-        byte[] name = path.toString().getBytes(System.getProperty("sun.jnu.encoding", UTF_8.name()));
+        byte[] name = path.toString().getBytes(Charset.forName(System.getProperty("sun.jnu.encoding", UTF_8.name())));
         ByteBuffer string = ByteBuffer.allocateDirect(name.length + 1).put(0, name);
-        descriptor = checkResult("open", callFunction(OPEN, getAddress(string), O_RDWR_CLOEXEC, 0, 0));
-        Reference.reachabilityFence(string);
+        try {
+            descriptor = checkResult("open", callFunction(OPEN, getAddress(string), O_RDWR_CLOEXEC, 0, 0));
+        } finally {
+            Reference.reachabilityFence(string);
+        }
     }
 
     private static ByteBuffer allocateStruct(int byteCount) {
@@ -122,19 +126,24 @@ public final class NativeFile implements Closeable {
     /** Reads up to {@code length} bytes to the start of {@code target}, a direct buffer at position 0. Returns 0 at the end. */
     int readBytes(long offset, ByteBuffer target, int length) throws IOException {
         int count = Math.min(length, target.capacity());
-        int result = checkResult("read", callFunction(PREAD, descriptor, getAddress(target), count, offset));
-        Reference.reachabilityFence(target);
-        return result;
+        try {
+            return checkResult("read", callFunction(PREAD, descriptor, getAddress(target), count, offset));
+        } finally {
+            Reference.reachabilityFence(target);
+        }
     }
 
     /** Writes the first {@code length} bytes of {@code source}, a direct buffer at position 0. */
     void writeBytes(long offset, ByteBuffer source, int length) throws IOException {
         long address = getAddress(source.slice(0, length));
-        for (int index = 0; index < length; ) {
-            index += checkResult(
-                    "write", callFunction(PWRITE, descriptor, address + index, length - index, offset + index));
+        try {
+            for (int index = 0; index < length; ) {
+                index += checkResult(
+                        "write", callFunction(PWRITE, descriptor, address + index, length - index, offset + index));
+            }
+        } finally {
+            Reference.reachabilityFence(source);
         }
-        Reference.reachabilityFence(source);
     }
 
     void truncateFile(long length) throws IOException {

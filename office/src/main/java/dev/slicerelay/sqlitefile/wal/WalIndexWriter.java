@@ -34,7 +34,6 @@ final class WalIndexWriter {
     private static final int GROWTH_BYTES = 64 * 1024;
 
     private final RandomAccessFile file;
-    private final WalIndexHeader header;
     private final ByteBuffer mapping;
     private final byte[] heapBytes = new byte[REGION_BYTES];
     private final ByteBuffer heapRegion = ByteBuffer.wrap(heapBytes).order(ByteOrder.nativeOrder());
@@ -44,7 +43,6 @@ final class WalIndexWriter {
 
     WalIndexWriter(RandomAccessFile file, WalIndexHeader header) throws IOException {
         this.file = file;
-        this.header = header;
         regionIndex = getRegionIndex(header.getFrameCount());
         nextSlot = getSlot(header.getFrameCount()) + 1;
         long mappedBytes = (regionIndex + 1L) * REGION_BYTES;
