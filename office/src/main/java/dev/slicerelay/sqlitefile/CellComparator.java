@@ -35,6 +35,10 @@ final class CellComparator {
 
     int comparePrefixes(CellList left, int leftIndex, CellList right, int rightIndex, int fieldCount)
             throws IOException {
+        if (left.hasLazyKeys || right.hasLazyKeys) {
+            left.loadKey(leftIndex);
+            right.loadKey(rightIndex);
+        }
         long highKey = left.highKeys[leftIndex];
         long otherHighKey = right.highKeys[rightIndex];
         if (highKey != otherHighKey) {
@@ -128,12 +132,12 @@ final class CellComparator {
     /**
      * Searches the sorted {@code cells} from {@code fromIndex} to {@code toIndex} for the first {@code fieldCount}
      * fields of a key. Returns the index of a match, or the complement of the insertion point. The cost grows with the
-     * distance from {@code fromIndex}.
+     * distance from {@code fromIndex}. The abbreviation of the cell at that index is valid, unless it is {@code toIndex}.
      */
     int searchCells(CellList cells, int fromIndex, int toIndex, CellList keys, int keyIndex, int fieldCount)
             throws IOException {
         long highKey = keys.highKeys[keyIndex];
-        int low = skipSmallerKeys(cells, fromIndex, toIndex, highKey, keys.lowKeys[keyIndex]);
+        int low = cells.skipSmallerKeys(fromIndex, toIndex, highKey, keys.lowKeys[keyIndex]);
         if (low == toIndex || cells.highKeys[low] != highKey) {
             return ~low;
         }
@@ -151,20 +155,6 @@ final class CellComparator {
             }
         }
         return ~low;
-    }
-
-    /** Returns the index of the first cell whose abbreviation is not less than the given one, or {@code toIndex}. */
-    static int skipSmallerKeys(CellList cells, int fromIndex, int toIndex, long highKey, long lowKey) {
-        long[] highKeys = cells.highKeys;
-        long[] lowKeys = cells.lowKeys;
-        int index = fromIndex;
-        while (index < toIndex && highKeys[index] < highKey) {
-            index++;
-        }
-        while (index < toIndex && highKeys[index] == highKey && lowKeys[index] < lowKey) {
-            index++;
-        }
-        return index;
     }
 
     boolean isStrictlyAscending(CellList cells) throws IOException {

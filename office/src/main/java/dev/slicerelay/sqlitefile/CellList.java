@@ -22,6 +22,9 @@ abstract class CellList {
     /** A longer payload continues on overflow pages. */
     int maxLocalSize = Integer.MAX_VALUE;
 
+    /** Whether an abbreviation is valid only after {@link #loadKey}. */
+    boolean hasLazyKeys;
+
     final KeyOrder order;
 
     CellList(KeyOrder order) {
@@ -48,6 +51,23 @@ abstract class CellList {
     /** Points {@code reader} at the first {@code fieldCount} fields of an index entry. */
     void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {
         reader.wrapKey(bytes, getPayloadOffset(index), getPayloadSize(index), fieldCount);
+    }
+
+    /** Makes the abbreviation of a cell valid. */
+    void loadKey(int index) throws IOException {}
+
+    /** Returns the index of the first cell whose abbreviation is not less than the given one, and is valid; or {@code toIndex}. */
+    int skipSmallerKeys(int fromIndex, int toIndex, long highKey, long lowKey) throws IOException {
+        long[] high = highKeys;
+        long[] low = lowKeys;
+        int index = fromIndex;
+        while (index < toIndex && high[index] < highKey) {
+            index++;
+        }
+        while (index < toIndex && high[index] == highKey && low[index] < lowKey) {
+            index++;
+        }
+        return index;
     }
 
     final void resizeKeys(int capacity) {

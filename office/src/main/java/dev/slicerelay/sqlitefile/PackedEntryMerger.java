@@ -34,14 +34,13 @@ final class PackedEntryMerger {
             long lowKey = block.lowKeys[index];
             int offset = bounds[count];
             int shift = offset - pageBounds[position];
-            boolean isFound = false;
-            for (; position < toIndex; bounds[++count] = pageBounds[++position] + shift) {
-                long storedKey = page.highKeys[position];
-                if (storedKey >= highKey && (storedKey > highKey || page.lowKeys[position] >= lowKey)) {
-                    isFound = storedKey == highKey && page.lowKeys[position] == lowKey;
-                    break;
-                }
-            }
+            int nextPosition = position == toIndex ? toIndex : page.skipSmallerKeys(position, toIndex, highKey, lowKey);
+            boolean isFound = nextPosition < toIndex
+                    && page.highKeys[nextPosition] == highKey
+                    && page.lowKeys[nextPosition] == lowKey;
+            shiftBounds(pageBounds, position + 1, nextPosition + 1, shift, bounds, count + 1);
+            count += nextPosition - position;
+            position = nextPosition;
             int start = bounds[count];
             if (start < offset) {
                 System.arraycopy(page.bytes, start - shift, builder.buffer, start, offset - start);
@@ -61,5 +60,12 @@ final class PackedEntryMerger {
         builder.endIndex = count;
         changes.index = index - 1;
         return position;
+    }
+
+    /** In a method of its own, C1 keeps the loop's variables in registers. */
+    private static void shiftBounds(int[] source, int fromIndex, int toIndex, int shift, int[] target, int targetIndex) {
+        for (int index = fromIndex, distance = targetIndex - fromIndex; index < toIndex; index++) {
+            target[index + distance] = source[index] + shift;
+        }
     }
 }

@@ -217,9 +217,18 @@ public final class RecordBatch {
             // One field without bytes leaves the cell a byte short of the minimum.
             offset -= fieldCount == 1 && SerialTypes.getSize(types[firstIndex]) == 0 ? 1 : 0;
             int recordOffset = prependRecord(firstIndex, target, offset);
-            reader.wrapKey(target, recordOffset, offset - recordOffset, keyFieldCount);
+            // An odd key is inexact, and so stands for a field that needs the general case.
+            long highKey = keyFieldCount == 1 && SerialTypes.isInteger(types[firstIndex])
+                    ? order.computeHighKey(values[firstIndex])
+                    : 1;
+            if (KeyOrder.isExact(highKey)) {
+                cells.highKeys[row] = highKey;
+                cells.lowKeys[row] = KeyOrder.ABSENT_FIELD;
+            } else {
+                reader.wrapKey(target, recordOffset, offset - recordOffset, keyFieldCount);
+                order.abbreviateKey(reader, cells, row);
+            }
             offset = Encoding.prependVarint(target, recordOffset, offset - recordOffset);
-            order.abbreviateKey(reader, cells, row);
             cells.bounds[row + 1] = offset;
         }
     }

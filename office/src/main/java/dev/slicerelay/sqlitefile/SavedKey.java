@@ -16,6 +16,7 @@ final class SavedKey extends CellList {
     }
 
     void saveCell(CellList source, int index) throws IOException {
+        source.loadKey(index);
         saveAbbreviation(source.highKeys[index], source.lowKeys[index]);
         if (order.isIndex()) {
             source.wrapKey(index, reader, order.getFieldCount());

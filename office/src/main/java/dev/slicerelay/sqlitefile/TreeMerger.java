@@ -182,7 +182,7 @@ final class TreeMerger {
             int index = changes.index;
             long highKey = block.highKeys[index];
             long lowKey = block.lowKeys[index];
-            position = CellComparator.skipSmallerKeys(page, position, toIndex, highKey, lowKey);
+            position = page.skipSmallerKeys(position, toIndex, highKey, lowKey);
             boolean isFound =
                     position < toIndex && page.highKeys[position] == highKey && page.lowKeys[position] == lowKey;
             if (isFound && !comparator.identifiesKey(highKey, lowKey)) {
@@ -256,8 +256,7 @@ final class TreeMerger {
         int firstIndex = changes.index;
         int endIndex = isUnbounded
                 ? changes.endIndex
-                : CellComparator.skipSmallerKeys(
-                        block,
+                : block.skipSmallerKeys(
                         firstIndex + 1,
                         Math.min(changes.endIndex, firstIndex + MAX_INSERT_COUNT),
                         page.highKeys[cellIndex],

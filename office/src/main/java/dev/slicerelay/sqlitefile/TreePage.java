@@ -5,7 +5,8 @@ import java.util.Arrays;
 
 /**
  * One b-tree page, parsed and checked: its type, its references, the order of its keys, and that its cells and free
- * blocks cover the content area exactly once. The cells of an interior page are stored without their child pointers.
+ * blocks cover the content area exactly once. The keys of an index leaf are decoded on demand, since most are only copied, so
+ * only the first and the last are checked. The cells of an interior page are stored without their child pointers.
  */
 final class TreePage extends CellList {
     /** SQLite's own limit. */
@@ -23,6 +24,9 @@ final class TreePage extends CellList {
     /** Lets a cell's header be parsed before its end is compared with the end of the page. */
     private static final int PADDING_SIZE = 32;
 
+    /** The first step of an exponential search: about half the distance between the changes of a large delivery. */
+    private static final int FIRST_SEARCH_STEP = 7;
+
     int pageNumber;
     boolean isLeaf;
     /** Child {@code i} precedes cell {@code i}, and child {@link #count} is the rightmost one. */
@@ -31,11 +35,18 @@ final class TreePage extends CellList {
     private final PayloadStore payloads;
     private final CellComparator comparator;
     private final int pageSize;
+    private final boolean hasOneField;
+    private final boolean mayHaveSmallPairs;
     private final byte[] image;
     private final RecordReader keyReader = new RecordReader();
     private int headerOffset;
     private int pointersOffset;
     private byte[] compactedCells = new byte[0];
+    /** Equals {@link #loadCount} for each cell whose key has been decoded. */
+    private int[] keyStamps = new int[0];
+
+    private int loadCount;
+
     /** The end of each cell in {@link #image}. */
     private int[] cellEnds = new int[0];
     /** For each offset in {@link #image}, the size of the cell or free block that starts there, or 0. */
@@ -47,6 +58,8 @@ final class TreePage extends CellList {
         this.comparator = comparator;
         maxLocalSize = payloads.maxLocalSize;
         pageSize = payloads.pages.pageSize;
+        hasOneField = order.getFieldCount() == 1;
+        mayHaveSmallPairs = order.isAscendingPair() || order.isAscendingField();
         image = new byte[pageSize + PADDING_SIZE];
     }
 
@@ -89,26 +102,112 @@ final class TreePage extends CellList {
         if (count > highKeys.length) {
             resizeKeys(count + count / 4);
             cellEnds = new int[highKeys.length];
+            keyStamps = new int[highKeys.length];
         }
         bounds[0] = pageSize;
+        loadCount++;
+        hasLazyKeys = isLeaf && order.isIndex();
+        parseCells(contentOffset);
+        for (int index = 0; !isLeaf && order.isIndex() && index < count; index++) {
+            abbreviateKey(index);
+        }
+        if (hasLazyKeys
+                ? count > 1 && comparator.compareKeys(this, 0, this, count - 1) >= 0
+                : !comparator.isStrictlyAscending(this)) {
+            throw new DatabaseFormatException(number, "its keys are not in ascending order");
+        }
+    }
+
+    /** Sets {@link #bytes} and {@link #bounds}, and the keys of a table. */
+    private void parseCells(int contentOffset) throws DatabaseFormatException {
+        bytes = image;
         if (!isLeaf) {
             parseInteriorCells(contentOffset);
-        } else if (order.isIndex()) {
-            parseIndexLeafCells(contentOffset);
-        } else {
+        } else if (!order.isIndex()) {
             parseTableLeafCells(contentOffset);
-        }
-        if (isLeaf && isCompact(contentOffset)) {
-            bytes = image;
+        } else if (tryParseAdjacentEntries(image, pointersOffset, bounds, count, Math.min(maxLocalSize, Byte.MAX_VALUE))
+                && hasNoGaps(contentOffset)) {
+            return;
         } else {
+            parseIndexLeafCells(contentOffset);
+        }
+        if (!isLeaf || !hasNoGaps(contentOffset) || !Arrays.equals(bounds, 0, count, cellEnds, 0, count)) {
             checkCoverage(contentOffset);
             compactCells();
         }
-        if (order.isIndex()) {
-            abbreviateKeys();
+    }
+
+    /** Returns whether each cell of an index leaf is short, and ends where the one before it starts, as after a merge. */
+    private static boolean tryParseAdjacentEntries(
+            byte[] page, int pointersOffset, int[] bounds, int count, int maxPayloadSize) {
+        int offset = bounds[0];
+        int pointer = pointersOffset;
+        for (int index = 1; index <= count; index++, pointer += 2) {
+            int next = Encoding.readShort(page, pointer);
+            int payloadSize = offset - next - 1;
+            if (((payloadSize - (MIN_CELL_SIZE - 1)) | (maxPayloadSize - payloadSize)) < 0 || page[next] != payloadSize) {
+                return false;
+            }
+            bounds[index] = next;
+            offset = next;
         }
-        if (!comparator.isStrictlyAscending(this)) {
-            throw new DatabaseFormatException(number, "its keys are not in ascending order");
+        return true;
+    }
+
+    @Override
+    int skipSmallerKeys(int fromIndex, int toIndex, long highKey, long lowKey) throws IOException {
+        if (!hasLazyKeys) {
+            return super.skipSmallerKeys(fromIndex, toIndex, highKey, lowKey);
+        }
+        int low = fromIndex;
+        if (mayHaveSmallPairs && highKey > 2 && highKey >>> Integer.SIZE == 0) {
+            low = skipSmallerIntegers(bytes, bounds, fromIndex, toIndex, (int) (highKey >> 1));
+        }
+        if (low == toIndex || !precedesKey(low, highKey, lowKey)) {
+            return low;
+        }
+        low++;
+        for (int high = toIndex, step = FIRST_SEARCH_STEP; low < high; ) {
+            int probe = low + Math.min(step, (high - low) >>> 1);
+            if (precedesKey(probe, highKey, lowKey)) {
+                low = probe + 1;
+                step += step;
+            } else {
+                high = probe;
+            }
+        }
+        return low;
+    }
+
+    /**
+     * Skips pairs whose first field is less than {@code value} and has the same size. A scan mispredicts one branch, and so is faster
+     * than a search over the distance between the changes of a large delivery.
+     */
+    private static int skipSmallerIntegers(byte[] cells, int[] bounds, int fromIndex, int toIndex, int value) {
+        int size = SerialTypes.getIntegerSize(value);
+        int limit = value << (Integer.SIZE - Byte.SIZE * size);
+        int index = fromIndex;
+        for (; index < toIndex; index++) {
+            int offset = bounds[index + 1];
+            if (((cells[offset] >> 7) | (cells[offset + 1] ^ 3) | (cells[offset + 2] ^ size)) != 0
+                    || (cells[offset + 4] << 24 | (cells[offset + 5] & 255) << 16 | (cells[offset + 6] & 255) << 8 | (cells[offset + 7] & 255)) >= limit) {
+                break;
+            }
+        }
+        return index;
+    }
+
+    private boolean precedesKey(int index, long highKey, long lowKey) throws IOException {
+        loadKey(index);
+        long key = highKeys[index];
+        return key < highKey || (key == highKey && lowKeys[index] < lowKey);
+    }
+
+    @Override
+    void loadKey(int index) throws IOException {
+        if (hasLazyKeys && keyStamps[index] != loadCount) {
+            keyStamps[index] = loadCount;
+            abbreviateKey(index);
         }
     }
 
@@ -226,12 +325,11 @@ final class TreePage extends CellList {
         return new DatabaseFormatException(pageNumber, "cell " + index + " is outside the content area");
     }
 
-    /** Returns whether the cells fill the content area in descending order. */
-    private boolean isCompact(int contentOffset) {
+    /** Returns whether the last cell starts the content area, and that has no free bytes. */
+    private boolean hasNoGaps(int contentOffset) {
         return bounds[count] == contentOffset
                 && Encoding.readShort(image, headerOffset + FIRST_FREE_BLOCK_OFFSET) == 0
-                && image[headerOffset + FRAGMENT_SIZE_OFFSET] == 0
-                && Arrays.equals(bounds, 0, count, cellEnds, 0, count);
+                && image[headerOffset + FRAGMENT_SIZE_OFFSET] == 0;
     }
 
     /** Walks through the content area, and so must meet the start of every cell and free block. */
@@ -297,55 +395,32 @@ final class TreePage extends CellList {
         System.arraycopy(image, rangeStart, bytes, target, rangeEnd - rangeStart);
     }
 
-    private void abbreviateKeys() throws IOException {
-        boolean mayHavePairs = order.isAscendingPair() || order.isAscendingField();
-        for (int index = 0; index < count; ) {
-            int nextIndex = mayHavePairs && getCellSize(index) <= PackedEntries.MAX_CELL_SIZE
-                    ? abbreviateSmallPairs(index)
-                    : index;
-            if (nextIndex == index) {
-                wrapKey(index, keyReader, order.getFieldCount());
-                order.abbreviateKey(keyReader, this, index);
-                nextIndex++;
-            }
-            index = nextIndex;
+    private void abbreviateKey(int index) throws IOException {
+        if (!mayHaveSmallPairs || !tryAbbreviateSmallPair(index)) {
+            wrapKey(index, keyReader, order.getFieldCount());
+            order.abbreviateKey(keyReader, this, index);
         }
     }
 
-    /**
-     * If an entry consists of two integers of at most 4 bytes, or of NULL and one, abbreviates it and the following
-     * entries with the same header. Returns the index after them.
-     */
-    private int abbreviateSmallPairs(int fromIndex) {
+    /** Returns false unless the entry consists of two integers of 1 to 4 bytes. */
+    private boolean tryAbbreviateSmallPair(int index) {
         byte[] cells = bytes;
-        int offset = bounds[fromIndex + 1];
-        int header = (int) (long) Encoding.LONG_VIEW.get(cells, offset);
-        int firstType = cells[offset + 2];
+        int offset = bounds[index + 1];
+        int firstSize = cells[offset + 2];
         int secondSize = cells[offset + 3];
-        boolean isConstant =
-                firstType == SerialTypes.NULL || firstType == SerialTypes.ZERO || firstType == SerialTypes.ONE;
-        int firstSize = isConstant ? 0 : firstType;
-        if (firstSize < 0
-                || firstSize > Integer.BYTES
-                || secondSize < 1
-                || secondSize > Integer.BYTES
+        if ((((firstSize - 1) | (secondSize - 1)) & -Integer.BYTES) != 0
                 || cells[offset] != 3 + firstSize + secondSize
                 || cells[offset + 1] != 3) {
-            return fromIndex;
+            return false;
         }
-        long constantKey =
-                firstType == SerialTypes.NULL ? KeyOrder.NULL_ABBREVIATION : 2L * (firstType - SerialTypes.ZERO);
-        int firstShift = Long.SIZE - Byte.SIZE * firstSize;
-        int secondShift = Long.SIZE - Byte.SIZE * secondSize;
-        long lowKeyMask = order.getFieldCount() == 1 ? 0 : -1;
-        long absentKey = KeyOrder.ABSENT_FIELD & ~lowKeyMask;
-        int index = fromIndex;
-        do {
-            long numbers = Long.reverseBytes((long) Encoding.LONG_VIEW.get(cells, bounds[index + 1] + Integer.BYTES));
-            highKeys[index] = isConstant ? constantKey : numbers >> firstShift << 1;
-            lowKeys[index] = ((numbers << (Byte.SIZE * firstSize) >> secondShift << 1) & lowKeyMask) | absentKey;
-            index++;
-        } while (index < count && (int) (long) Encoding.LONG_VIEW.get(cells, bounds[index + 1]) == header);
-        return index;
+        highKeys[index] = 2L * readInteger(cells, offset + 4, firstSize);
+        lowKeys[index] = hasOneField ? KeyOrder.ABSENT_FIELD : 2L * readInteger(cells, offset + 4 + firstSize, secondSize);
+        return true;
+    }
+
+    /** It has no branch, and reads four bytes whatever the {@code size}. */
+    private static int readInteger(byte[] cells, int offset, int size) {
+        return (cells[offset] << 24 | (cells[offset + 1] & 255) << 16 | (cells[offset + 2] & 255) << 8 | (cells[offset + 3] & 255))
+                >> (Integer.SIZE - Byte.SIZE * size);
     }
 }
