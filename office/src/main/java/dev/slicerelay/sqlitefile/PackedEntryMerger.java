@@ -63,7 +63,8 @@ final class PackedEntryMerger {
     }
 
     /** In a method of its own, C1 keeps the loop's variables in registers. */
-    private static void shiftBounds(int[] source, int fromIndex, int toIndex, int shift, int[] target, int targetIndex) {
+    private static void shiftBounds(
+            int[] source, int fromIndex, int toIndex, int shift, int[] target, int targetIndex) {
         for (int index = fromIndex, distance = targetIndex - fromIndex; index < toIndex; index++) {
             target[index + distance] = source[index] + shift;
         }

@@ -247,6 +247,14 @@ public final class RecordBatch {
         }
     }
 
+    /** Returns the emptied block of a batch of rows, to which the caller must add {@code count} cells of {@code byteCount} bytes. */
+    ChangeBlock replaceRows(int count, int byteCount) {
+        rowCount = count;
+        cells.count = 0;
+        cells.reserveCapacity(count, byteCount);
+        return cells;
+    }
+
     private byte[] reserveCells(KeyOrder order, boolean isDelete) {
         long maxOverhead = rowCount * (MAX_CELL_OVERHEAD + (long) fieldCount * MAX_FIELD_OVERHEAD);
         return reserveCells(order, isDelete, Math.toIntExact(maxOverhead + sharedByteCount + ownByteCount));

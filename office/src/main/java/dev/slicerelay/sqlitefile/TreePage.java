@@ -145,7 +145,8 @@ final class TreePage extends CellList {
         for (int index = 1; index <= count; index++, pointer += 2) {
             int next = Encoding.readShort(page, pointer);
             int payloadSize = offset - next - 1;
-            if (((payloadSize - (MIN_CELL_SIZE - 1)) | (maxPayloadSize - payloadSize)) < 0 || page[next] != payloadSize) {
+            if (((payloadSize - (MIN_CELL_SIZE - 1)) | (maxPayloadSize - payloadSize)) < 0
+                    || page[next] != payloadSize) {
                 return false;
             }
             bounds[index] = next;
@@ -190,7 +191,11 @@ final class TreePage extends CellList {
         for (; index < toIndex; index++) {
             int offset = bounds[index + 1];
             if (((cells[offset] >> 7) | (cells[offset + 1] ^ 3) | (cells[offset + 2] ^ size)) != 0
-                    || (cells[offset + 4] << 24 | (cells[offset + 5] & 255) << 16 | (cells[offset + 6] & 255) << 8 | (cells[offset + 7] & 255)) >= limit) {
+                    || (cells[offset + 4] << 24
+                                    | (cells[offset + 5] & 255) << 16
+                                    | (cells[offset + 6] & 255) << 8
+                                    | (cells[offset + 7] & 255))
+                            >= limit) {
                 break;
             }
         }
@@ -414,13 +419,17 @@ final class TreePage extends CellList {
             return false;
         }
         highKeys[index] = 2L * readInteger(cells, offset + 4, firstSize);
-        lowKeys[index] = hasOneField ? KeyOrder.ABSENT_FIELD : 2L * readInteger(cells, offset + 4 + firstSize, secondSize);
+        lowKeys[index] =
+                hasOneField ? KeyOrder.ABSENT_FIELD : 2L * readInteger(cells, offset + 4 + firstSize, secondSize);
         return true;
     }
 
     /** It has no branch, and reads four bytes whatever the {@code size}. */
     private static int readInteger(byte[] cells, int offset, int size) {
-        return (cells[offset] << 24 | (cells[offset + 1] & 255) << 16 | (cells[offset + 2] & 255) << 8 | (cells[offset + 3] & 255))
+        return (cells[offset] << 24
+                        | (cells[offset + 1] & 255) << 16
+                        | (cells[offset + 2] & 255) << 8
+                        | (cells[offset + 3] & 255))
                 >> (Integer.SIZE - Byte.SIZE * size);
     }
 }

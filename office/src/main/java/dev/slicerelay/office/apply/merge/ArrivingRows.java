@@ -1,8 +1,8 @@
 package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.protocol.ChunkBuffers;
-import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.sqlitefile.BatchSorter;
 import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.ChangeListener;
 import dev.slicerelay.sqlitefile.ChangeSorter;
@@ -47,7 +47,8 @@ final class ArrivingRows implements ChangeListener {
     private final long firstRowid;
     private final Deque<ChunkBuffers> idleBuffers;
     private final List<Part> parts = new ArrayList<>();
-    private final long[] rowidBuffer = new long[ChunkCodec.MAX_ROW_COUNT];
+    private final RowidSource.Buffer rowidBuffer = new RowidSource.Buffer();
+    private final BatchSorter batchSorter = new BatchSorter();
     private final RecordReader reader = new RecordReader();
     private final RecordWriter writer = new RecordWriter();
 
@@ -95,14 +96,28 @@ final class ArrivingRows implements ChangeListener {
         return new RowidSource.Sequence(2, rowidBuffer);
     }
 
-    /** Adds a chunk of inserts or updates, and returns its provisional rowids. */
+    boolean isTableEmpty() {
+        return firstRowid == 1;
+    }
+
+    /** Adds a chunk of inserts or updates, and returns its provisional rowids. They follow any {@link RowClustering} {@code groups}. */
     RowidSource addChunk(
-            ChunkRun.ChunkSource source, int chunkRowCount, Function<RowidSource, RecordEncoder> encoders) {
+            ChunkRun.ChunkSource source,
+            int chunkRowCount,
+            byte @Nullable [] groups,
+            Function<RowidSource, RecordEncoder> encoders) {
         if (chunkRowCount > Integer.MAX_VALUE - rowCount) {
             throw new MergeDeclinedException(layout.getName(), "has more than " + rowCount + " changes");
         }
-        RowidSource rowids = new RowidSource.Sequence(firstRowid + rowCount, rowidBuffer);
-        parts.add(new Part(source, encoders.apply(rowids), rowCount, rowCount + chunkRowCount));
+        RowidSource rowids = groups == null
+                ? new RowidSource.Sequence(firstRowid + rowCount, rowidBuffer)
+                : new RowidSource.Permutation(firstRowid + rowCount, groups, rowidBuffer);
+        RecordEncoder encoder = encoders.apply(rowids);
+        parts.add(new Part(
+                source,
+                groups == null ? encoder : new RecordEncoder.Sorted(encoder, batchSorter),
+                rowCount,
+                rowCount + chunkRowCount));
         rowCount += chunkRowCount;
         return rowids;
     }

@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.KeySequence;
@@ -48,6 +49,11 @@ final class ChunkConverter {
     private final List<FieldEncoder> keyFields;
     private final RecordEncoder deleteEncoder;
     private final KeySequence keys;
+    /** The chunks of an empty table whose rows may be clustered, once those of its children are known. */
+    private final List<DeferredChunk> deferredChunks = new ArrayList<>();
+
+    private record DeferredChunk(Operation operation, ChunkRun.ChunkSource source) {}
+
     /** The run that ends with the table's latest chunk. */
     private @Nullable ChunkRun openRun;
 
@@ -132,6 +138,33 @@ final class ChunkConverter {
     /** {@code source} must return {@code rows} again, until the table is merged. */
     void convertRows(Operation operation, RowBlock rows, ChunkRun.ChunkSource source) throws IOException {
         merge.announceRows(operation, rows.getRowCount());
+        if (arrivingRows != null
+                && arrivingRows.isTableEmpty()
+                && table.keyColumns().size() == 1
+                && isInteger(table.columns().get(table.keyColumns().getFirst()))) {
+            deferredChunks.add(new DeferredChunk(operation, source));
+        } else {
+            addRows(operation, rows, source, null);
+        }
+    }
+
+    /** Follows the last chunk, and the same call for the table's children. {@code validator} must have watched all tables. */
+    void finishRows(ReferenceValidator validator) throws IOException {
+        if (!deferredChunks.isEmpty()) {
+            ChangeCursor references = validator.findKeyReferences(merge);
+            RowClustering clustering = references == null ? null : new RowClustering(references);
+            ChunkBuffers buffers = idleBuffers.isEmpty() ? new ChunkBuffers() : idleBuffers.pop();
+            for (DeferredChunk chunk : deferredChunks) {
+                addRows(chunk.operation, chunk.source.openRows(buffers), chunk.source, clustering);
+            }
+            idleBuffers.push(buffers);
+        }
+        merge.sortChanges();
+    }
+
+    private void addRows(
+            Operation operation, RowBlock rows, ChunkRun.ChunkSource source, @Nullable RowClustering clustering)
+            throws IOException {
         boolean isDelete = operation == Operation.DELETE;
         for (int position = 0; position < table.keyColumns().size(); position++) {
             if (rows.getNullRows(isDelete ? position : table.keyColumns().get(position)).length > 0) {
@@ -146,7 +179,13 @@ final class ChunkConverter {
         RowidSource rowids = null;
         if (arrivingRows != null) {
             rowids = arrivingRows.addChunk(
-                    source, rows.getRowCount(), provisional -> new RecordEncoder.Rows(rowFields, merge, provisional));
+                    source,
+                    rows.getRowCount(),
+                    clustering == null
+                            ? null
+                            : clustering.computeGroups(
+                                    rows.getValues(table.keyColumns().getFirst()), rows.getRowCount()),
+                    provisional -> new RecordEncoder.Rows(rowFields, merge, provisional));
             RecordEncoder entries = new RecordEncoder.Entries(keyFields, rowids, order, false);
             addChanges(rows, source, entries, entries);
         } else if (rowidColumn >= 0) {

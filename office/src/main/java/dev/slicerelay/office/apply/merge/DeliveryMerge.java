@@ -86,8 +86,8 @@ final class DeliveryMerge {
             getConverter(chunk.table()).convertRows(chunk.operation(), rows, source);
         }
         idleBuffers.push(buffers);
-        for (ChunkConverter converter : converters.values()) {
-            converter.getMerge().sortChanges();
+        for (ChunkConverter converter : List.copyOf(converters.values()).reversed()) {
+            converter.finishRows(validator);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.sqlitefile.BatchSorter;
 import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
@@ -59,6 +60,18 @@ interface RecordEncoder {
             } else {
                 batch.encodeRows(rowids.readRowids(rows, firstRow, batch.getRowCount()), firstRow);
             }
+        }
+    }
+
+    /** All rows of a chunk as one batch, in the order of their rowids, which must be a permutation of consecutive numbers. */
+    record Sorted(RecordEncoder unsorted, BatchSorter sorter) implements RecordEncoder {
+        @Override
+        public void encodeBatch(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
+            for (int row = firstRow; row < rows.getRowCount(); row += batch.getRowCount()) {
+                unsorted.encodeBatch(rows, row, batch);
+                sorter.addRows(batch);
+            }
+            sorter.moveRowsTo(batch);
         }
     }
 }

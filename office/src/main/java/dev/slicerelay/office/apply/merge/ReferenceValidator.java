@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves, on the merged but uncommitted pages, that a delivery leaves no row without its parent. Each referencing value that
@@ -143,6 +144,25 @@ final class ReferenceValidator {
                 concurrent.validateAddedChildren(check.key(), editor);
             }
         }
+    }
+
+    /** Returns the prepared references to the key of {@code parent} from its child with the most rows, or null if it has none. */
+    @Nullable
+    ChangeCursor findKeyReferences(TableMerge parent) throws IOException {
+        EntryChanges found = null;
+        long maxRowCount = 0;
+        for (Check check : parentChecks) {
+            TableMerge child =
+                    requireNonNull(merges.get(check.key().reference().child().name()));
+            if (parent.getRows().getKeyTree().equals(check.key().parentTree())
+                    && child != parent
+                    && child.isPrepared(check.values())
+                    && child.getAnnouncedRowCount() > maxRowCount) {
+                found = check.values();
+                maxRowCount = child.getAnnouncedRowCount();
+            }
+        }
+        return found == null ? null : found.getSorter().openCursor();
     }
 
     private static ValueCursor openValues(Check check, boolean isRemoval) throws IOException {

@@ -56,6 +56,7 @@ final class TableMerge implements ChangeListener {
     private @Nullable ArrivingRows arrivingRows;
     private @Nullable RowConstraints constraints;
     private boolean isInsertPrepared;
+    private long announcedRowCount;
     private long announcedUpdateCount;
     private long insertCount;
     private long updateCount;
@@ -182,10 +183,15 @@ final class TableMerge implements ChangeListener {
     /** Precedes the rows of a chunk, so that an ineligible delivery is declined before it takes the write lock. */
     void announceRows(Operation operation, int rowCount) {
         requireOperation(operation, rowCount);
+        announcedRowCount += rowCount;
         announcedUpdateCount += operation == Operation.UPDATE ? rowCount : 0;
         if (announcedUpdateCount > MAX_PREPARED_UPDATE_COUNT) {
             discardPreparedEntries();
         }
+    }
+
+    long getAnnouncedRowCount() {
+        return announcedRowCount;
     }
 
     /** Inserts or updates a row, which has the defaults in its local fields. {@code rowid} is ignored in a table WITHOUT ROWID, and after {@link #resolveRowids}. */

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,28 @@ class TableOrderTest {
                 .startsWith(rowids.toArray(String[]::new));
         assertThat(office.queryRows("SELECT count(*) FROM item WHERE name = 'renamed'"))
                 .containsExactly("20");
+        assertThat(office.findMergeWarning()).isEmpty();
+    }
+
+    @Test
+    void firstLoadClustersRowsByTheirFirstChild() throws SQLException {
+        assumeTrue(minMergedRowCount != OfficeDatabases.NO_PAGE_MERGE, "only a page merge clusters rows");
+        office.setSchema(
+                TestSchemas.parseSchema("item: id bigint; name text", "price: id bigint; item_id bigint > item.id"));
+        office.setExpectedRowCount(20_000);
+        // Each 2,500 prices are a list, which has every fourth item.
+        office.deliverChanges(IntStream.range(0, 10_000)
+                .boxed()
+                .flatMap(row -> Stream.of(
+                        "+item|" + 3 * row + "|name" + 3 * row,
+                        "+price|" + row + "|" + 3 * (row % 2500 * 4 + row / 2500)))
+                .toList());
+
+        String neighbours =
+                "SELECT count(*) FROM item a JOIN item b ON b.rowid = a.rowid + 1 WHERE a.id % 4 <> b.id % 4";
+        assertThat(Integer.parseInt(office.queryRows(neighbours).getFirst())).isLessThan(100);
+        assertThat(office.queryRows("SELECT count(*) FROM item WHERE name = 'name' || id"))
+                .containsExactly("10000");
         assertThat(office.findMergeWarning()).isEmpty();
     }
 
