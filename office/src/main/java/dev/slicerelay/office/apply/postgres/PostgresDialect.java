@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.postgres;
 
+import java.util.regex.Pattern;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.BulkMode;
@@ -30,6 +31,14 @@ final class PostgresDialect implements Dialect {
 
     /** Foreign key, restrict, unique and exclusion violations. */
     private static final Set<String> CONFLICT_STATES = Set.of("23503", "23001", "23505", "23P01");
+
+    /** All of class 42 except a missing privilege, and an error without a state. */
+    private static final Pattern INPUT_ERROR_STATE = Pattern.compile("42(?!501)...|XX000");
+
+    /** The server's source files that compile statements, run DDL or read the catalog. None has an input function. */
+    private static final Pattern STATEMENT_ERROR_FILE = Pattern.compile(
+            "(scan\\.l|gram\\.y|(analyze|parse_\\w+|rewrite[A-Z]\\w+|plan\\w+|\\w+cmds|pg_\\w+|heap\\w*|index|dependency"
+                    + "|objectaddress|aclchk|trigger|view|relation|\\w*cache|exec[A-Z]\\w+)\\.c)");
 
     private final SqlSession session;
     private final PostgresRowStatements rowStatements;
@@ -120,7 +129,8 @@ final class PostgresDialect implements Dialect {
         }
         String state = String.valueOf(message.getSQLState());
         if ("exec_stmt_raise".equals(message.getRoutine())
-                || (FUNCTION_ERROR_STATES.contains(state) && message.getWhere() != null)) {
+                || (FUNCTION_ERROR_STATES.contains(state) && message.getWhere() != null)
+                || isInputError(state, message)) {
             return ErrorClass.REFUSAL;
         }
         if (TRANSIENT_CLASSES.contains(state.substring(0, 2))) {
@@ -132,8 +142,14 @@ final class PostgresDialect implements Dialect {
         return CONFLICT_STATES.contains(state) ? ErrorClass.CONFLICT : ErrorClass.REFUSAL;
     }
 
-    @Override
-    public String describeError(SQLException error) {
+    /** An input function may report invalid text with any SQLSTATE, as ltree and tsquery do with 42601, and hstore with XX000. */
+    private static boolean isInputError(String state, ServerErrorMessage message) {
+        return message.getPosition() == 0
+                && INPUT_ERROR_STATE.matcher(state).matches()
+                && !STATEMENT_ERROR_FILE.matcher(String.valueOf(message.getFile())).matches();
+    }
+
+    @Override public String describeError(SQLException error) {
         ServerErrorMessage message = getServerMessage(error);
         return String.valueOf(message == null ? error.getMessage() : message.getMessage());
     }
