@@ -1,4 +1,4 @@
-# A trigger's upsert of a local column was discarded (partly open)
+# A trigger's upsert of a local column was discarded
 
 **Found by** an independent tester of office databases (a model).
 
@@ -6,17 +6,14 @@
 
 **Cause.** The guard skipped the insert before its conflict was found. A `BEFORE INSERT` trigger cannot see the conflict clause.
 
-**Fix.** The guard lets an insert proceed if a unique index has a conflicting row, and the statement's `DO UPDATE` names a local column. The guard of
-updates then limits it to local columns. PostgreSQL's guard reads the statement from the call stack, and fires after the other `BEFORE INSERT`
-triggers. SQLite has no call stack, so the office reads the triggers' text, and aborts such an insert if it succeeds, as under an outer `REPLACE`.
+**First attempts.** Letting every conflicting insert proceed parked rows under each trigger with a plain insert, such as a copy of a source trigger.
+Reading the statement from PostgreSQL's call stack missed rules and SQL functions. It also needed the guard to fire after local `BEFORE INSERT`
+triggers, which then ran for each discarded insert and booked a local stock figure twice. Reading the triggers' text in SQLite could not tell two
+inserts into one table apart.
 
-Letting every conflicting insert proceed was rejected: it would park rows under each trigger with a plain insert, such as copies of the source's triggers.
+**Fix.** In both databases, an insert proceeds only if a unique index has a conflicting row, and the guard of updates then limits it to local columns.
 
-**Open.** The upsert is still discarded where the guard cannot identify it. PostgreSQL's call stack has no text for a rule or a `LANGUAGE sql`
-function, and its guard uses no partial or expression index. In SQLite, a plain insert of any trigger into the same table is indistinguishable from it.
+- PostgreSQL fires the statement triggers of `INSERT` and then of `UPDATE` for an upsert, so the guard knows one without any text.
+- SQLite has no such signal. The insert is tried; if it fails, the office repeats its own statement and skips that insert (`ConflictingInserts`).
 
-**Test.** `LocalTriggerTest.keepsTheUpsertOfALocalColumn` and the tests after it. `keepsTheUpsertOfAnSqlFunction`, and `keepsAnUpsertBesideAPlainInsert`
-in SQLite, are expected to fail.
-
-**Undone in PostgreSQL.** The guard had to fire after local `BEFORE INSERT` triggers, which may change the key. Those then also ran for each insert that it discards.
-An independent reviewer (a model) showed a local stock figure that was booked twice. The fix remains in SQLite, and its tests are expected failures in PostgreSQL.
+**Test.** `LocalTriggerTest.keepsTheUpsertOfALocalColumn` and the tests after it.

@@ -37,7 +37,7 @@ final class PostgresDialect implements Dialect {
 
     /** The server's source files that compile statements, run DDL or read the catalog. None has an input function. */
     private static final Pattern STATEMENT_ERROR_FILE = Pattern.compile(
-            "(scan\\.l|gram\\.y|(analyze|parse_\\w+|rewrite[A-Z]\\w+|plan\\w+|\\w+cmds|pg_\\w+|heap\\w*|index|dependency"
+            "(scan\\.l|gram\\.y|(analyze|parse_(?!type)\\w+|rewrite[A-Z]\\w+|plan\\w+|\\w+cmds|pg_\\w+|heap\\w*|index|dependency"
                     + "|objectaddress|aclchk|trigger|view|relation|\\w*cache|exec[A-Z]\\w+)\\.c)");
 
     private final SqlSession session;

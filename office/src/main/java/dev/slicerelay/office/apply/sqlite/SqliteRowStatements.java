@@ -293,16 +293,14 @@ final class SqliteRowStatements implements RowStatements {
 
     /** {@code tableIndex} is that of {@link SqliteTriggerGuard#beginStatement}. */
     private int executeEach(String sql, int tableIndex, List<Lookup.Match> matches, RowBatch rows) throws SQLException {
-        PreparedStatement statement = session.prepareStatement(sql);
         int rowCount = 0;
-        try {
-            for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-                bindMatches(statement, matches, rows.getRow(rowIndex));
-                guard.beginStatement(tableIndex);
-                rowCount += statement.executeUpdate();
-            }
-        } finally {
-            guard.endStatement();
+        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+            Row row = rows.getRow(rowIndex);
+            rowCount += guard.runStatement(tableIndex, () -> {
+                PreparedStatement statement = session.prepareStatement(sql);
+                bindMatches(statement, matches, row);
+                return statement.executeUpdate();
+            });
         }
         return rowCount;
     }
@@ -367,15 +365,12 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     private int executeGuarded(BoundTable table, Template template, RowBatch rows) throws SQLException {
-        PreparedStatement statement = session.prepareStatement(template.sql);
         int rowCount = 0;
-        try {
-            for (int index = 0; index < rows.size(); index++) {
-                guard.beginStatement(table.getIndex());
-                rowCount += executeRange(statement, template, rows, index, index + 1, 1);
-            }
-        } finally {
-            guard.endStatement();
+        for (int index = 0; index < rows.size(); index++) {
+            int start = index;
+            rowCount += guard.runStatement(
+                    table.getIndex(),
+                    () -> executeRange(session.prepareStatement(template.sql), template, rows, start, start + 1, 1));
         }
         return rowCount;
     }

@@ -32,13 +32,15 @@ final class SqliteTriggerGuard {
 
     private final SqlSession session;
     private final List<String> triggerNames = new ArrayList<>();
-    private boolean hasFunction;
+    private final ConflictingInserts conflictingInserts;
+ private boolean hasFunction;
     private boolean inStatement;
     private int writtenTable;
     private @Nullable String writtenRow;
 
     SqliteTriggerGuard(SqlSession session) {
         this.session = session;
+ conflictingInserts = new ConflictingInserts(session);
     }
 
     /** Guards those of {@code tables} that the body of a trigger names, or can reach through one of their {@code actionKeys}. */
@@ -79,6 +81,7 @@ final class SqliteTriggerGuard {
             session.executeSql("DROP TRIGGER IF EXISTS temp." + name);
         }
         triggerNames.clear();
+ conflictingInserts.disableAttempts();
     }
 
     /** Precedes a statement that writes one row of the table at {@code tableIndex}, or only local columns if that is -1. */
@@ -86,6 +89,18 @@ final class SqliteTriggerGuard {
         inStatement = true;
         writtenTable = tableIndex;
         writtenRow = null;
+    }
+
+    /** Runs a statement between {@link #beginStatement} and {@link #endStatement}, possibly several times. */
+    int runStatement(int tableIndex, ConflictingInserts.Attempt attempt) throws SQLException {
+        try {
+            return conflictingInserts.runStatement(() -> {
+                beginStatement(tableIndex);
+                return attempt.executeUpdate();
+            });
+        } finally {
+            endStatement();
+        }
     }
 
     void endStatement() {
@@ -115,15 +130,21 @@ final class SqliteTriggerGuard {
     private void guardInserts(BoundTable bound, List<String> triggerDefinitions) throws SQLException {
         Table table = bound.getTable();
         String row = formatRow("new", SqlText.getColumnNames(table, table.keyColumns()));
-        List<String> conditions = new ArrayList<>(List.of("1"));
-        if (TriggerUpserts.permitsConflictingInserts(triggerDefinitions, bound)) {
-            for (String conflict : ConflictConditions.listConditions(session, bound.getLocal())) {
-                conditions.add("NOT EXISTS (SELECT 1 FROM main." + bound.getSqlName() + " WHERE " + conflict + ")");
-            }
+        String isSkipped = "1";
+        if (TriggerUpserts.upsertsLocalColumn(triggerDefinitions, bound)) {
+            conflictingInserts.enableAttempts();
+            String argument = "(" + bound.getIndex() + ")";
+            isSkipped = "CASE WHEN 0"
+                    + SqlText.joinEach(
+                            ConflictConditions.listConditions(session, bound.getLocal()),
+                            "",
+                            conflict -> " OR EXISTS (SELECT 1 FROM main." + bound.getSqlName() + " WHERE " + conflict + ")")
+                    + " THEN NOT " + ConflictingInserts.TRY_FUNCTION + argument + " ELSE 1 END";
+            createTrigger(bound, "BEFORE UPDATE", ConflictingInserts.UPDATE_FUNCTION + argument, "SELECT 1");
             // The REPLACE of an outer statement overrides the policy of each statement in its triggers.
             createTrigger(bound, "AFTER INSERT", row, "1", formatReplacementAbort(bound));
         }
-        createTrigger(bound, "BEFORE INSERT", row, String.join(" AND ", conditions), IGNORE_ROW);
+        createTrigger(bound, "BEFORE INSERT", row, isSkipped, IGNORE_ROW);
     }
 
     private static String formatReplacementAbort(BoundTable bound) {

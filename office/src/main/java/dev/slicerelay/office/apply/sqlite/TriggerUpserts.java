@@ -8,12 +8,12 @@ import dev.slicerelay.office.apply.catalog.LocalTable;
 import java.util.Collections;
 import java.util.List;
 
-/** Finds upserts in the text of triggers, because SQLite does not tell a guard which statement has fired it. */
+/** Finds upserts in the text of triggers, so that only their tables pay for {@link ConflictingInserts}. */
 final class TriggerUpserts {
     private TriggerUpserts() {}
 
-    /** Returns whether a trigger upserts a local column of {@code table}, and each insert of a trigger into it tolerates a conflict. */
-    static boolean permitsConflictingInserts(List<String> triggerDefinitions, BoundTable table) {
+    /** Returns whether a trigger upserts a local column of {@code table}. */
+ static boolean upsertsLocalColumn(List<String> triggerDefinitions, BoundTable table) {
         LocalTable local = table.getLocal();
         List<String> localColumns = local.listLocalColumns(table.getTable());
         if (localColumns.isEmpty()) {
@@ -38,8 +38,6 @@ final class TriggerUpserts {
             if (updateOffset >= 0) {
                 hasUpsert |= tokens.subList(start + updateOffset, end).stream()
                         .anyMatch(token -> local.findIndex(localColumns, unquoteName(token)) >= 0);
-            } else if (!keywords.get(start - 1).equals("IGNORE") && !statement.contains("NOTHING")) {
-                return false;
             }
         }
         return hasUpsert;

@@ -194,15 +194,7 @@ class LocalTriggerTest extends OfficeTestBase {
     }
 
     private void assertUpsertedRows(String columns, String... expectedRows) throws SQLException {
-        List<String> rows = office.queryRows("SELECT " + columns + " FROM product ORDER BY id");
-        if (engine == TestOffice.Engine.SQLITE) {
-            assertThat(rows).containsExactly(expectedRows);
-        } else {
-            assertThat(rows).hasSameSizeAs(expectedRows);
-            KnownIssue.expectFailure(
-                    "A trigger's upsert of a local column can be discarded",
-                    () -> assertThat(rows).containsExactly(expectedRows));
-        }
+        assertThat(office.queryRows("SELECT " + columns + " FROM product ORDER BY id")).containsExactly(expectedRows);
     }
 
     @Test
@@ -248,9 +240,7 @@ class LocalTriggerTest extends OfficeTestBase {
 
         assertThat(office.listExceptions()).isEmpty();
         List<String> counts = office.queryRows("SELECT arrivals FROM product ORDER BY id");
-        KnownIssue.expectFailure(
-                "A trigger's upsert of a local column can be discarded",
-                () -> assertThat(counts).containsExactly("1", "0"));
+        assertThat(counts).containsExactly("1", "0");
     }
 
     @Test
@@ -264,13 +254,11 @@ class LocalTriggerTest extends OfficeTestBase {
         office.deliverChanges("+price|1|1");
 
         List<String> counts = office.queryRows("SELECT arrivals FROM product ORDER BY id");
-        KnownIssue.expectFailure(
-                "A trigger's upsert of a local column can be discarded",
-                () -> assertThat(counts).containsExactly("1", "0"));
+        assertThat(counts).containsExactly("1", "0");
     }
 
     @Test
-    void parksARowWhoseTriggerTurnsAnIgnoredInsertIntoAReplacement() throws SQLException {
+    void discardsAnIgnoredInsertThatAnOuterStatementTurnsIntoAReplacement() throws SQLException {
         assumeTrue(engine == TestOffice.Engine.SQLITE, "PostgreSQL has no REPLACE");
         office.executeSql("ALTER TABLE product ADD arrivals bigint DEFAULT 0", "CREATE TABLE log (id bigint)");
         addTrigger("price", "INSERT", "REPLACE INTO log VALUES (1)");
@@ -278,8 +266,27 @@ class LocalTriggerTest extends OfficeTestBase {
 
         office.deliverChanges("+price|1|1");
 
-        assertThat(office.listExceptions()).containsExactly("PARKED price|1");
-        assertThat(office.queryRows("SELECT * FROM product ORDER BY id")).containsExactly("1|0|1|0", "2|0|1|0");
+        assertThat(office.listExceptions()).isEmpty();
+        assertUpsertedRows("*", "1|0|1|1", "2|0|1|0");
+    }
+
+    @Test
+    void keepsAnUpsertThroughAPartialExpressionIndex() throws SQLException {
+        office.executeSql(
+                "ALTER TABLE product ADD code text",
+                "ALTER TABLE product ADD latest bigint",
+                "CREATE UNIQUE INDEX by_code ON product (lower(code)) WHERE code <> 'none'",
+                "UPDATE product SET code = 'P' || id");
+        addTrigger(
+                "price",
+                "INSERT",
+                "INSERT INTO product (id, code) VALUES (7, 'p2'), (8, 'p9'), (9, 'none')"
+                        + " ON CONFLICT (lower(code)) WHERE code <> 'none' DO UPDATE SET latest = new.id");
+
+        office.deliverChanges("+price|5|1");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertUpsertedRows("id, latest", "1|null", "2|5");
     }
 
     @Test

@@ -21,7 +21,7 @@ SELECT (SELECT coalesce(sum(coalesce(pg_relation_filenode(id)::bigint, 0)
         FROM replicated)
     + (SELECT coalesce(sum(id::bigint
             + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_trigger WHERE tgrelid = id AND NOT tgisinternal
-                AND tgname !~ '^(.?|RI_ConstraintTrigger_a_.)_slicerelay_(guard|truncate|delete|update)$')
+                AND tgname !~ '^(.?|RI_ConstraintTrigger_a_.)_slicerelay_(guard|truncate|statement|inserted|delete|update)$')
             + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_rewrite WHERE ev_class = id)), 0)
         FROM tree)
     + (SELECT coalesce(sum((hashoidextended(oid, xmin::text::bigint) >> 16)
