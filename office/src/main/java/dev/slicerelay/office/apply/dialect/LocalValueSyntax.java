@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.dialect;
 
+import java.util.List;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
@@ -22,6 +23,12 @@ public interface LocalValueSyntax {
 
     /** Converts {@code expression} from the saved type to the type of {@code column}. */
     String formatRestoredValue(String expression, LocalColumn column);
+
+    /**
+     * Returns the statements that create the trigger {@code triggerName}. It copies each value that an application writes to
+     * {@code replicatedName} to {@code localName}.
+     */
+    List<String> formatWriteRedirection(String triggerName, LocalTable table, String replicatedName, String localName);
 
     /** Returns the start of an UPDATE of {@code table} that fails on a conflict, up to the table's name. */
     String formatUpdatePrefix(LocalTable table);

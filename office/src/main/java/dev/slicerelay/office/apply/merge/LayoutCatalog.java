@@ -55,7 +55,7 @@ final class LayoutCatalog {
         this.session = session;
         this.catalog = catalog;
         session.scanRows(
-                "SELECT name, rootpage, tbl_name, sql FROM sqlite_schema WHERE rootpage > 0 OR type = 'trigger'",
+                "SELECT name, rootpage, tbl_name, sql FROM sqlite_schema WHERE rootpage > 0 OR type = 'trigger' AND name NOT GLOB '_slicerelay_*'",
                 result -> {
                     if (result.getInt(2) > 0) {
                         rootPages.put(result.getString(1), result.getInt(2));

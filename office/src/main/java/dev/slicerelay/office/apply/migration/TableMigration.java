@@ -43,6 +43,7 @@ final class TableMigration {
     private final Map<Integer, String> unwrittenValues = new HashMap<>();
     private final List<ColumnRetype> retypes = new ArrayList<>();
     private final RetypedReferences retypedReferences;
+    private final DisplacedColumns displacedColumns = new DisplacedColumns();
 
     TableMigration(Dialect dialect, TableMapping mapping, Table previous, RetypedReferences retypedReferences)
             throws SQLException {
@@ -99,6 +100,7 @@ final class TableMigration {
             statements.addPrimaryKey(mapping.table(), local);
         }
         references.attachKeys();
+        displacedColumns.redirectWrites(dialect, mapping.table());
         return unwrittenValues;
     }
 
@@ -351,6 +353,7 @@ final class TableMigration {
                 name,
                 unusedName);
         statements.renameColumn(name, column, unusedName);
+        displacedColumns.addColumn(column, unusedName);
         session.executeUpdate(
                 "UPDATE _slicerelay_local_value SET column_name = ?" + SAVED_VALUES_CONDITION,
                 unusedName,

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.util.List;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
@@ -48,5 +50,18 @@ final class PostgresLocalValueSyntax implements LocalValueSyntax {
     @Override
     public String formatUpdatePrefix(LocalTable table) {
         return "UPDATE " + table.formatRowSource();
+    }
+
+    /** The condition omits the office's own statements, but not those of local triggers. */
+    @Override
+    public List<String> formatWriteRedirection(String triggerName, LocalTable table, String replicatedName, String localName) {
+        String column = SqlText.quoteName(replicatedName);
+        String trigger = SqlText.quoteName(triggerName);
+        return List.of(
+                "CREATE OR REPLACE FUNCTION " + trigger + "() RETURNS trigger LANGUAGE plpgsql AS "
+                        + quoteLiteral("BEGIN new." + SqlText.quoteName(localName) + " := new." + column + "; RETURN new; END"),
+                "CREATE OR REPLACE TRIGGER " + trigger + " BEFORE UPDATE OF " + column + " ON " + table.name().toSql()
+                        + " FOR EACH ROW WHEN ((pg_trigger_depth() > 0 OR current_setting('slicerelay.office', true) IS DISTINCT FROM 'on')"
+                        + " AND new." + column + "::text IS DISTINCT FROM old." + column + "::text) EXECUTE FUNCTION " + trigger + "()");
     }
 }

@@ -10,7 +10,7 @@ record SqliteBulkMode(SqlSession session) implements BulkMode {
     /** The statements of a trigger may depend on foreign key actions. */
     @Override
     public boolean isAllowed() throws SQLException {
-        return !session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'trigger'");
+        return !session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'trigger' AND name NOT GLOB '_slicerelay_*'");
     }
 
     @Override

@@ -42,6 +42,7 @@ final class SqliteDialect implements Dialect {
         this.session = session;
         ExactNumberFunction.registerFunction(session.getConnection());
         DigitsFunctions.registerFunctions(session.getConnection());
+ OfficeConnectionFunction.registerFunction(session.getConnection());
         digitsColumns = new DigitsColumns(this);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();

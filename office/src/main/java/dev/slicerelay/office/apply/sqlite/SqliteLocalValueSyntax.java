@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.util.List;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
@@ -49,5 +51,22 @@ final class SqliteLocalValueSyntax implements LocalValueSyntax {
     public String formatUpdatePrefix(LocalTable table) {
         return "UPDATE " + (TableStatements.hasConflictClause(table) ? "OR ABORT " : "")
                 + table.name().toSql();
+    }
+
+    @Override
+    public List<String> formatWriteRedirection(String triggerName, LocalTable table, String replicatedName, String localName) {
+        String column = SqlText.quoteName(replicatedName);
+        List<String> key = new SqliteTableDefinition(table.definition())
+                .findRowidName()
+                .map(List::of)
+                .orElseGet(table::getPrimaryKey);
+        String trigger = SqlText.quoteName(triggerName);
+        return List.of(
+                "DROP TRIGGER IF EXISTS " + trigger,
+                "CREATE TRIGGER " + trigger + " AFTER UPDATE OF " + column + " ON " + table.name().toSql() + " WHEN NOT "
+                        + OfficeConnectionFunction.CONDITION + " AND new." + column + " IS NOT old." + column
+                        + " BEGIN UPDATE " + table.name().toSql() + " SET " + SqlText.quoteName(localName) + " = new." + column + " WHERE "
+                        + SqlText.joinEach(key, " AND ", name -> SqlText.quoteName(name) + " = new." + SqlText.quoteName(name))
+                        + "; END");
     }
 }

@@ -234,6 +234,25 @@ class TypeChangeTest extends OfficeTestBase {
                 .containsExactly("source|local 1|local 1", "source|local 2|local 2", "source|local 3|local 3");
     }
 
+    @Test
+    void writesToTheFormerNameOfALocalColumnAreKept() throws SQLException {
+        selectSchema("item: id integer");
+        office.reconcileRows("item|1", "item|2", "item|3");
+        office.executeSql("ALTER TABLE item ADD note text", "UPDATE item SET note = 'before' WHERE id = 1");
+        selectSchema("item: id integer; note integer");
+        office.reconcileRows("item|1|5", "item|2|5", "item|3|5");
+
+        office.executeSql("UPDATE item SET note = 7 WHERE id > 1", "UPDATE item SET note = note");
+        office.deliverChanges("~item|1|6", "~item|2|6", "-item|3");
+        selectSchema("item: id integer; note text");
+        office.reconcileRows("item|1|a", "item|2|a", "item|3|a", "item|4|a");
+        office.executeSql("UPDATE item SET note = 'after' WHERE id = 4");
+        office.reconcileRows("item|1|a", "item|2|a", "item|3|a", "item|4|a");
+
+        assertThat(office.queryRows("SELECT note, note_local FROM item ORDER BY id"))
+                .containsExactly("a|before", "a|7", "a|7", "a|after");
+    }
+
     /** Runs the periodic work of {@code target} until a provisional type has had time to end. */
     private static void finishConversions(TestOffice target) {
         for (int round = 0; round < 3; round++) {

@@ -1,3 +1,5 @@
+-- Tells triggers that the session is the office's.
+SET slicerelay.office = 'on';
 -- Text forms must equal those of the source's images.
 SET TimeZone = 'UTC';
 SET IntervalStyle = 'postgres';
