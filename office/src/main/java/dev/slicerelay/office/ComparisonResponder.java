@@ -47,6 +47,9 @@ final class ComparisonResponder {
 
     /** Queues a query. If it fails, the executor closes the link, and calls {@code failureHandler} unless the database cancelled it. */
     void submitQuery(ComparisonQuery query, Consumer<Throwable> failureHandler) {
+        if (query.expectsDifferences()) {
+            snapshot.markAsReconciliation();
+        }
         executor.execute(() -> {
             try {
                 List<DiscardedRows> trailer = query.scopes().isEmpty() ? List.of() : snapshot.listDiscardedRows();

@@ -96,6 +96,9 @@ public interface OfficeDatabase extends AutoCloseable {
      * image, and a parked delete or retained row is absent. Any one thread may scan and close it.
      */
     interface ComparisonSnapshot extends RowSource, AutoCloseable {
+        /** Leaves slow checks of the storage to audits, because a delivery waits for this comparison. */
+        default void markAsReconciliation() {}
+
         /** Returns the stored rows that no scan visits, and that a migration to the comparison's schema discards. */
         default List<DiscardedRows> listDiscardedRows() {
             return List.of();

@@ -27,6 +27,15 @@ public interface Dialect extends AutoCloseable {
         }
     }
 
+    /** How {@link #checkTableStorage} examines indexes, from the fastest to the most thorough. */
+    enum IndexCheck {
+        PAGES,
+        /** Also compares a checksum of the entries with one of the rows. */
+        CHECKSUMS,
+        /** Also looks up each row, which verifies the order. */
+        LOOKUPS
+    }
+
     SqlSession getSession();
 
     RowStatements getRowStatements();
@@ -71,12 +80,8 @@ public interface Dialect extends AutoCloseable {
         return List.of();
     }
 
-    /**
-     * Throws if the storage of {@code table} or of its indexes is damaged, or once {@code isCancelled} returns true.
-     *
-     * @param comparesIndexEntries whether it also looks up each row in each index
-     */
-    default void checkTableStorage(TableName table, boolean comparesIndexEntries, BooleanSupplier isCancelled)
+    /** Throws if the storage of {@code table} or of its indexes is damaged, or once {@code isCancelled} returns true. */
+    default void checkTableStorage(TableName table, IndexCheck check, BooleanSupplier isCancelled)
             throws SQLException {}
 
     /** Throws if the storage has damage that a write could spread. It may read the whole database. */

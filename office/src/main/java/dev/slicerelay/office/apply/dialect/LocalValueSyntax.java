@@ -1,9 +1,9 @@
 package dev.slicerelay.office.apply.dialect;
 
-import java.util.List;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import java.util.List;
 
 /** The SQL fragments with which one database saves and restores the values of local columns. */
 public interface LocalValueSyntax {

@@ -223,6 +223,12 @@ public abstract class SchemaStatements {
                         + (column.initialValue() == null ? "" : " DEFAULT " + formatInitialValue(column)));
     }
 
+    /** Runs {@code change} of a column's values, which fires no trigger, and updates the full-text indexes that have copied them. */
+    public void runRefreshingCopies(TableName table, String columnName, SqlSession.SqlAction change)
+            throws SQLException {
+        change.run();
+    }
+
     protected String readAddedColumnType(TableName table, Column column) throws SQLException {
         return getColumnType(column);
     }

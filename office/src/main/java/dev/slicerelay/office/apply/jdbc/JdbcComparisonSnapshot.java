@@ -14,6 +14,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.Dialect.IndexCheck;
 import dev.slicerelay.office.apply.migration.KeyLabels;
 import dev.slicerelay.office.apply.migration.SchemaMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
@@ -57,6 +58,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     private @Nullable KeyLabels keyLabels;
     private @Nullable List<DiscardedRows> discardedRows;
     private final BinaryOperator<String> renamedValues;
+    private volatile IndexCheck largeSliceCheck = IndexCheck.CHECKSUMS;
     private long storedRowCount;
     /** Whether the scan is looking for orphans and has found none. */
     private boolean orphanFree;
@@ -89,6 +91,11 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
         mark = drift.startComparison();
     }
 
+    @Override
+    public void markAsReconciliation() {
+        largeSliceCheck = IndexCheck.PAGES;
+    }
+
     boolean isClosed() {
         return closed.get();
     }
@@ -106,7 +113,9 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                 if (mapping != null && schema.equals(stored)) {
                     reader.checkTableStorage(
                             mapping.local().name(),
-                            storedRowCount + rowCount <= MAX_INDEX_CHECK_ROW_COUNT,
+                            storedRowCount + rowCount <= MAX_INDEX_CHECK_ROW_COUNT
+                                    ? IndexCheck.LOOKUPS
+                                    : largeSliceCheck,
                             closed::get);
                 }
                 orphanFree = orphanFree

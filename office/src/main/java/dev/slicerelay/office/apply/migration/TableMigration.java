@@ -125,7 +125,11 @@ final class TableMigration {
                     column,
                     name,
                     dialect.describeError(error));
-            clearColumn(column, "1 = 1");
+            if (mapping.hasColumnName(column)) {
+                clearColumn(column, "1 = 1");
+            } else {
+                statements.runRefreshingCopies(name, column, () -> clearColumn(column, "1 = 1"));
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import java.util.regex.Pattern;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.BulkMode;
@@ -18,6 +17,7 @@ import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -146,10 +146,13 @@ final class PostgresDialect implements Dialect {
     private static boolean isInputError(String state, ServerErrorMessage message) {
         return message.getPosition() == 0
                 && INPUT_ERROR_STATE.matcher(state).matches()
-                && !STATEMENT_ERROR_FILE.matcher(String.valueOf(message.getFile())).matches();
+                && !STATEMENT_ERROR_FILE
+                        .matcher(String.valueOf(message.getFile()))
+                        .matches();
     }
 
-    @Override public String describeError(SQLException error) {
+    @Override
+    public String describeError(SQLException error) {
         ServerErrorMessage message = getServerMessage(error);
         return String.valueOf(message == null ? error.getMessage() : message.getMessage());
     }

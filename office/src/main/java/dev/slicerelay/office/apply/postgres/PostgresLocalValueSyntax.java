@@ -1,11 +1,11 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.office.apply.sql.SqlText;
-import java.util.List;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.util.List;
 
 /** Saves each value in its text form, under the session's fixed settings. */
 final class PostgresLocalValueSyntax implements LocalValueSyntax {
@@ -54,14 +54,18 @@ final class PostgresLocalValueSyntax implements LocalValueSyntax {
 
     /** The condition omits the office's own statements, but not those of local triggers. */
     @Override
-    public List<String> formatWriteRedirection(String triggerName, LocalTable table, String replicatedName, String localName) {
+    public List<String> formatWriteRedirection(
+            String triggerName, LocalTable table, String replicatedName, String localName) {
         String column = SqlText.quoteName(replicatedName);
         String trigger = SqlText.quoteName(triggerName);
         return List.of(
                 "CREATE OR REPLACE FUNCTION " + trigger + "() RETURNS trigger LANGUAGE plpgsql AS "
-                        + quoteLiteral("BEGIN new." + SqlText.quoteName(localName) + " := new." + column + "; RETURN new; END"),
-                "CREATE OR REPLACE TRIGGER " + trigger + " BEFORE UPDATE OF " + column + " ON " + table.name().toSql()
+                        + quoteLiteral("BEGIN new." + SqlText.quoteName(localName) + " := new." + column
+                                + "; RETURN new; END"),
+                "CREATE OR REPLACE TRIGGER " + trigger + " BEFORE UPDATE OF " + column + " ON "
+                        + table.name().toSql()
                         + " FOR EACH ROW WHEN ((pg_trigger_depth() > 0 OR current_setting('slicerelay.office', true) IS DISTINCT FROM 'on')"
-                        + " AND new." + column + "::text IS DISTINCT FROM old." + column + "::text) EXECUTE FUNCTION " + trigger + "()");
+                        + " AND new." + column + "::text IS DISTINCT FROM old." + column + "::text) EXECUTE FUNCTION "
+                        + trigger + "()");
     }
 }

@@ -47,9 +47,11 @@ final class PostgresTriggerGuard {
                     + " BEFORE INSERT OR UPDATE OR DELETE ON " + table + " FOR EACH ROW" + action);
             session.executeSql("CREATE OR REPLACE TRIGGER _slicerelay_truncate BEFORE TRUNCATE ON " + table + action);
             if (!guard.table().getLocalColumns().isEmpty()) {
-                session.executeSql("CREATE OR REPLACE TRIGGER _slicerelay_statement BEFORE INSERT OR UPDATE ON " + table + action);
+                session.executeSql(
+                        "CREATE OR REPLACE TRIGGER _slicerelay_statement BEFORE INSERT OR UPDATE ON " + table + action);
                 // A later BEFORE trigger may have removed the conflict.
-                session.executeSql("CREATE OR REPLACE TRIGGER _slicerelay_inserted AFTER INSERT ON " + table + " FOR EACH ROW WHEN (pg_trigger_depth() > 0"
+                session.executeSql("CREATE OR REPLACE TRIGGER _slicerelay_inserted AFTER INSERT ON " + table
+                        + " FOR EACH ROW WHEN (pg_trigger_depth() > 0"
                         + " AND current_setting('slicerelay.guarding', true) = 'on') EXECUTE FUNCTION " + function);
             }
         }
@@ -74,11 +76,13 @@ final class PostgresTriggerGuard {
 
     private static String formatBody(BoundTable table) {
         // The first local column changes the function, so that its table gets the triggers for upserts.
- return (table.getLocalColumns().isEmpty() ? "" : "-- The table has local columns.\n") + FUNCTION_BODY.replace(
-                "{assignments}",
-                SqlText.joinEach(
-                        table.getWritableColumns(),
-                        " ",
-                        column -> "new." + table.getSqlColumn(column) + " := old." + table.getSqlColumn(column) + ";"));
+        return (table.getLocalColumns().isEmpty() ? "" : "-- The table has local columns.\n")
+                + FUNCTION_BODY.replace(
+                        "{assignments}",
+                        SqlText.joinEach(
+                                table.getWritableColumns(),
+                                " ",
+                                column -> "new." + table.getSqlColumn(column) + " := old." + table.getSqlColumn(column)
+                                        + ";"));
     }
 }

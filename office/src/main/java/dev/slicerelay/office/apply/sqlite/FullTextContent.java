@@ -32,15 +32,43 @@ final class FullTextContent {
         session = dialect.getSession();
     }
 
-    /** Precedes a rename of {@code column}, or of {@code table} if that is null. Skips an index that this connection cannot open. */
+    /** Precedes a rename of {@code column}, or of {@code table} if that is null. Warns of an index that this connection cannot open. */
     void interposeViews(TableName table, @Nullable String column) throws SQLException {
         for (Map.Entry<String, String> index : readIndexes()) {
             Matcher content = CONTENT_OPTION.matcher(index.getValue());
             if (content.find() && isSameName(SqliteTableDefinition.unquoteName(content.group(1)), table.name())) {
-                dialect.getTransactions()
+                SQLException error = dialect.getTransactions()
                         .runInSavepoint(() -> interposeView(index.getKey(), index.getValue(), content, table, column));
+                if (error != null) {
+                    LOG.warn(
+                            "Full-text index {} cannot follow a rename in table {}; create it again with the new names: {}",
+                            index.getKey(),
+                            table,
+                            dialect.describeError(error));
+                }
             }
         }
+    }
+
+    /** Runs {@code change}, which alters the values of {@code column} without firing a trigger, and updates the indexes that have them. */
+    void runColumnChange(TableName table, String column, SqlSession.SqlAction change) throws SQLException {
+        runRefreshingCopies(table, column, change);
+        rebuildIndexes(table, column);
+    }
+
+    /** As {@link #runColumnChange}, for only the indexes without a {@code content} table. */
+    void runRefreshingCopies(TableName table, String column, SqlSession.SqlAction change) throws SQLException {
+        FullTextCopies copies = new FullTextCopies(dialect, table, column);
+        for (Map.Entry<String, String> index : readIndexes()) {
+            Matcher content = CONTENT_OPTION.matcher(index.getValue());
+            boolean storesValues = !content.find();
+            if (storesValues
+                    || SqliteTableDefinition.unquoteName(content.group(1)).isEmpty()) {
+                copies.inspectIndex(index.getKey(), index.getValue(), storesValues);
+            }
+        }
+        change.run();
+        copies.refreshIndexes();
     }
 
     /** Follows a change of the values of {@code column} that fired no trigger, and rebuilds the indexes that may contain them. */
@@ -132,15 +160,19 @@ final class FullTextContent {
         if (column != null && columns.stream().noneMatch(name -> isSameName(name, column))) {
             return;
         }
-        String view = SqlText.quoteName(index + "_source");
+        SqliteSchemaStatements statements = new SqliteSchemaStatements(dialect);
+        String viewName = index + "_source";
+        for (int number = 2; statements.hasRelation(new TableName("", viewName)); number++) {
+            viewName = index + "_source" + number;
+        }
+        String view = SqlText.quoteName(viewName);
         session.executeSql("CREATE VIEW " + view + " (" + SqlText.quoteNames(columns) + ") AS SELECT "
                 + SqlText.joinEach(columns, ", ", name -> "t." + SqlText.quoteName(name)) + " FROM " + table.toSql()
                 + " t");
-        new SqliteSchemaStatements(dialect)
-                .editSchema(() -> session.executeUpdate(
-                        "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
-                        definition.substring(0, content.start(1)) + view + definition.substring(content.end(1)),
-                        index));
+        statements.editSchema(() -> session.executeUpdate(
+                "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                definition.substring(0, content.start(1)) + view + definition.substring(content.end(1)),
+                index));
     }
 
     private static boolean isSameName(String first, String second) {

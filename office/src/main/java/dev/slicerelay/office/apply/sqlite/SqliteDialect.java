@@ -42,7 +42,7 @@ final class SqliteDialect implements Dialect {
         this.session = session;
         ExactNumberFunction.registerFunction(session.getConnection());
         DigitsFunctions.registerFunctions(session.getConnection());
- OfficeConnectionFunction.registerFunction(session.getConnection());
+        OfficeConnectionFunction.registerFunction(session.getConnection());
         digitsColumns = new DigitsColumns(this);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
@@ -116,9 +116,8 @@ final class SqliteDialect implements Dialect {
     }
 
     @Override
-    public void checkTableStorage(TableName table, boolean comparesIndexEntries, BooleanSupplier isCancelled)
-            throws SQLException {
-        IntegrityCheck.checkTable(session, table, comparesIndexEntries, isCancelled);
+    public void checkTableStorage(TableName table, IndexCheck check, BooleanSupplier isCancelled) throws SQLException {
+        IntegrityCheck.checkTable(session, table, check, isCancelled);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import dev.slicerelay.office.apply.sql.SqlText;
-import java.util.List;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.util.List;
 
 /** Saves each value with its own storage class, in a column without affinity. */
 final class SqliteLocalValueSyntax implements LocalValueSyntax {
@@ -54,7 +54,8 @@ final class SqliteLocalValueSyntax implements LocalValueSyntax {
     }
 
     @Override
-    public List<String> formatWriteRedirection(String triggerName, LocalTable table, String replicatedName, String localName) {
+    public List<String> formatWriteRedirection(
+            String triggerName, LocalTable table, String replicatedName, String localName) {
         String column = SqlText.quoteName(replicatedName);
         List<String> key = new SqliteTableDefinition(table.definition())
                 .findRowidName()
@@ -63,10 +64,13 @@ final class SqliteLocalValueSyntax implements LocalValueSyntax {
         String trigger = SqlText.quoteName(triggerName);
         return List.of(
                 "DROP TRIGGER IF EXISTS " + trigger,
-                "CREATE TRIGGER " + trigger + " AFTER UPDATE OF " + column + " ON " + table.name().toSql() + " WHEN NOT "
+                "CREATE TRIGGER " + trigger + " AFTER UPDATE OF " + column + " ON "
+                        + table.name().toSql() + " WHEN NOT "
                         + OfficeConnectionFunction.CONDITION + " AND new." + column + " IS NOT old." + column
-                        + " BEGIN UPDATE " + table.name().toSql() + " SET " + SqlText.quoteName(localName) + " = new." + column + " WHERE "
-                        + SqlText.joinEach(key, " AND ", name -> SqlText.quoteName(name) + " = new." + SqlText.quoteName(name))
+                        + " BEGIN UPDATE " + table.name().toSql() + " SET " + SqlText.quoteName(localName) + " = new."
+                        + column + " WHERE "
+                        + SqlText.joinEach(
+                                key, " AND ", name -> SqlText.quoteName(name) + " = new." + SqlText.quoteName(name))
                         + "; END");
     }
 }

@@ -48,7 +48,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     @Override
     protected String readAddedColumnType(TableName table, Column column) throws SQLException {
-        return readDefinition(table).adaptType(getColumnType(column));
+        SqliteTableDefinition definition = readDefinition(table);
+        boolean wasStrict = definition.isStrict();
+        String type = definition.adaptType(getColumnType(column));
+        if (wasStrict && !definition.isStrict()) {
+            writeDefinitions(Map.of(table, definition));
+        }
+        return type;
     }
 
     @Override
@@ -193,13 +199,10 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 && SqliteDialect.NAME_ORDER.compare(key.getFirst(), column.name()) == 0) {
             preventRowidChange(table, definition, column.name(), expression);
         }
-        rebuildTable(
-                table,
-                definition,
-                name -> SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
-                        ? expression
-                        : SqlText.quoteName(name));
-        new FullTextContent(dialect).rebuildIndexes(table, column.name());
+        UnaryOperator<String> formatValue = name ->
+                SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0 ? expression : SqlText.quoteName(name);
+        new FullTextContent(dialect)
+                .runColumnChange(table, column.name(), () -> rebuildTable(table, definition, formatValue));
     }
 
     @Override
@@ -227,19 +230,19 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 session, () -> session.executeSql("CREATE TEMP TABLE " + sqlName + " AS " + query));
     }
 
-    /** Gives a column of a STRICT table the type ANY if it refuses a value. Its stored records stay valid. */
+    /** Lets a column of a STRICT table hold any storage class if it refuses a value. Its stored records stay valid. */
     @Override
     public void runRestoringUpdate(TableName table, String columnName, SqlAction update) throws SQLException {
         SqlAction restore = () -> runWithoutTriggers(table, () -> runWithPragma("ignore_check_constraints", update));
         SqliteTableDefinition definition = readDefinition(table);
-        if (!definition.isStrict()) {
-            restore.run();
-        } else if (dialect.getTransactions().runInSavepoint(restore) != null) {
-            definition.setColumnType(columnName, "ANY");
-            writeDefinitions(Map.of(table, definition));
-            restore.run();
-        }
-        new FullTextContent(dialect).rebuildIndexes(table, columnName);
+        new FullTextContent(dialect).runColumnChange(table, columnName, () -> {
+            if (!definition.isStrict() || dialect.getTransactions().runInSavepoint(restore) != null) {
+                if (definition.permitAnyStorageClass(columnName)) {
+                    writeDefinitions(Map.of(table, definition));
+                }
+                restore.run();
+            }
+        });
     }
 
     @Override
@@ -357,41 +360,19 @@ final class SqliteSchemaStatements extends SchemaStatements {
             session.executeSql("DROP INDEX " + SqlText.quoteName(index));
         }
         new JoinAliases(dialect, table).interposeSubqueries(columnName);
-        List<String> quotedStringObjects = listObjectsWithQuotedStrings();
+        List<String> quotedStringObjects = new DependencyProbe(this, session).listObjectsWithQuotedStrings();
         PlaceholderCollations.runWithCollations(session, () -> super.dropColumn(table, columnName));
-        for (String object : listObjectsWithQuotedStrings()) {
+        for (String object : new DependencyProbe(this, session).listObjectsWithQuotedStrings()) {
             if (!quotedStringObjects.contains(object)) {
                 throw new RejectedWriteException(object + " uses the column");
             }
         }
     }
 
-    /**
-     * Returns the objects in which SQLite reads a double-quoted name as a string, because no column has that name. Every
-     * RENAME COLUMN gives such strings single quotes.
-     */
-    private List<String> listObjectsWithQuotedStrings() throws SQLException {
-        Map<String, String> before = readObjectStatements();
-        session.executeSql("SAVEPOINT probe");
-        renameColumn(new TableName("", SqlText.OWN_PREFIX + "state"), "id", "id");
-        Map<String, String> after = readObjectStatements();
-        session.executeSql("ROLLBACK TO probe");
-        session.executeSql("RELEASE probe");
-        after.entrySet().removeAll(before.entrySet());
-        return List.copyOf(after.keySet());
-    }
-
-    private Map<String, String> readObjectStatements() throws SQLException {
-        Map<String, String> statements = new LinkedHashMap<>();
-        session.scanRows(
-                "SELECT type || ' ' || name, sql FROM sqlite_schema WHERE sql NOTNULL",
-                result -> statements.put(result.getString(1), result.getString(2)));
-        return statements;
-    }
-
     /** Later inserts omit the column, and would store its initial value. */
     @Override
     public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
+
         runWithoutTriggers(
                 table,
                 () -> runWithPragma("ignore_check_constraints", () -> {
@@ -408,8 +389,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public void runRefreshingCopies(TableName table, String columnName, SqlAction change) throws SQLException {
+        new FullTextContent(dialect).runRefreshingCopies(table, columnName, change);
+    }
+
+    @Override
     public void dropNullRejectingIndexes(TableName table, String columnName) throws SQLException {
-        for (String index : listDependents(table, columnName, "index")) {
+        for (String index : new DependencyProbe(this, session).listDependents(table, columnName, "index")) {
             if (session.hasRows(
                     "SELECT 1 FROM pragma_index_list(?) i, pragma_index_info(i.name) c"
                             + " WHERE i.name = ? AND i.\"unique\" AND (i.partial OR c.name ISNULL)",
@@ -418,21 +404,6 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 session.executeSql("DROP INDEX " + SqlText.quoteName(index));
             }
         }
-    }
-
-    /** Returns the objects of {@code type} that name a column. SQLite records no dependencies, but a rename edits those objects. */
-    private List<String> listDependents(TableName table, String columnName, String type) throws SQLException {
-        String probe = SqlText.OWN_PREFIX + "dependency";
-        session.executeSql("SAVEPOINT dependents");
-        renameColumn(table, columnName, probe);
-        List<String> names = session.queryList(
-                "SELECT name FROM sqlite_schema WHERE type = ? AND instr(sql, ?)",
-                result -> result.getString(1),
-                type,
-                probe);
-        session.executeSql("ROLLBACK TO dependents");
-        session.executeSql("RELEASE dependents");
-        return names;
     }
 
     @Override

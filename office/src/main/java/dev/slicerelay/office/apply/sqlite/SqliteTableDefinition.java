@@ -48,6 +48,10 @@ public final class SqliteTableDefinition {
             "REPLACE",
             "AUTOINCREMENT");
 
+    private static final Set<String> TABLE_CONSTRAINT_KEYWORDS =
+            Set.of("CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN");
+    private static final String TYPE_CHECK = SqlText.OWN_PREFIX + "strict_type";
+
     /** The tokens of each column definition and table constraint. */
     private final List<List<String>> elements = new ArrayList<>();
 
@@ -221,6 +225,8 @@ public final class SqliteTableDefinition {
     }
 
     void setColumnType(String columnName, String type) {
+        String adaptedType = adaptType(type);
+        removeTypeCheck(columnName);
         List<String> tokens = findColumn(columnName);
         int collation = findKeyword(tokens, "COLLATE");
         if (collation > 0 && toKeyword(tokens.get(collation + 1)).equals("RTRIM")) {
@@ -229,7 +235,7 @@ public final class SqliteTableDefinition {
         while (tokens.size() > 1 && !COLUMN_CONSTRAINT_KEYWORDS.contains(toKeyword(tokens.get(1)))) {
             tokens.remove(1);
         }
-        tokens.add(1, " " + adaptType(type) + " ");
+        tokens.add(1, " " + adaptedType + " ");
     }
 
     boolean isStrict() {
@@ -253,9 +259,47 @@ public final class SqliteTableDefinition {
         return !columns.isEmpty();
     }
 
-    /** Returns {@code type}, or ANY if this is a STRICT table that does not allow it. */
+    /** Returns the name of {@code type} in this table. No type of a STRICT table has NUMERIC affinity, so that {@linkplain #replaceStrictness ends}. */
     String adaptType(String type) {
-        return strict && (type.isEmpty() || type.equals("NUMERIC")) ? "ANY" : type;
+        if (type.equals("NUMERIC")) {
+            replaceStrictness();
+        }
+        return strict && type.isEmpty() ? "ANY" : type;
+    }
+
+    /** Replaces STRICT by a CHECK constraint on each column that refuses the same values. Every column keeps its affinity. */
+    private void replaceStrictness() {
+        for (List<String> tokens : elements) {
+            if (!strict || TABLE_CONSTRAINT_KEYWORDS.contains(toKeyword(tokens.getFirst()))) {
+                continue;
+            }
+            String type = unquoteName(tokens.get(1)).toLowerCase(Locale.ROOT);
+            if (type.equals("any")) {
+                tokens.remove(1);
+            } else {
+                tokens.addAll(splitTokens(" CONSTRAINT " + TYPE_CHECK + " CHECK (typeof("
+                        + SqlText.quoteName(unquoteName(tokens.getFirst())) + ") IN ('"
+                        + (type.equals("int") ? "integer" : type) + "', 'null'))"));
+            }
+        }
+        strict = false;
+    }
+
+    /** Returns whether the column was restricted to one storage class. It keeps its affinity. */
+    boolean permitAnyStorageClass(String columnName) {
+        boolean wasStrict = strict;
+        replaceStrictness();
+        return removeTypeCheck(columnName) || wasStrict;
+    }
+
+    private boolean removeTypeCheck(String columnName) {
+        List<String> tokens = findColumn(columnName);
+        int nameIndex = findKeyword(tokens, toKeyword(TYPE_CHECK));
+        if (nameIndex > 0) {
+            tokens.subList(nameIndex - 1, findNextConstraint(tokens, nameIndex + 1))
+                    .clear();
+        }
+        return nameIndex > 0;
     }
 
     /** Returns the one of the upper-case {@code keywords} that occurs first in any {@code statement}, or null. */

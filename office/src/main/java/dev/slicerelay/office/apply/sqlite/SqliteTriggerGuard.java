@@ -33,14 +33,14 @@ final class SqliteTriggerGuard {
     private final SqlSession session;
     private final List<String> triggerNames = new ArrayList<>();
     private final ConflictingInserts conflictingInserts;
- private boolean hasFunction;
+    private boolean hasFunction;
     private boolean inStatement;
     private int writtenTable;
     private @Nullable String writtenRow;
 
     SqliteTriggerGuard(SqlSession session) {
         this.session = session;
- conflictingInserts = new ConflictingInserts(session);
+        conflictingInserts = new ConflictingInserts(session);
     }
 
     /** Guards those of {@code tables} that the body of a trigger names, or can reach through one of their {@code actionKeys}. */
@@ -81,7 +81,7 @@ final class SqliteTriggerGuard {
             session.executeSql("DROP TRIGGER IF EXISTS temp." + name);
         }
         triggerNames.clear();
- conflictingInserts.disableAttempts();
+        conflictingInserts.disableAttempts();
     }
 
     /** Precedes a statement that writes one row of the table at {@code tableIndex}, or only local columns if that is -1. */
@@ -138,7 +138,8 @@ final class SqliteTriggerGuard {
                     + SqlText.joinEach(
                             ConflictConditions.listConditions(session, bound.getLocal()),
                             "",
-                            conflict -> " OR EXISTS (SELECT 1 FROM main." + bound.getSqlName() + " WHERE " + conflict + ")")
+                            conflict ->
+                                    " OR EXISTS (SELECT 1 FROM main." + bound.getSqlName() + " WHERE " + conflict + ")")
                     + " THEN NOT " + ConflictingInserts.TRY_FUNCTION + argument + " ELSE 1 END";
             createTrigger(bound, "BEFORE UPDATE", ConflictingInserts.UPDATE_FUNCTION + argument, "SELECT 1");
             // The REPLACE of an outer statement overrides the policy of each statement in its triggers.

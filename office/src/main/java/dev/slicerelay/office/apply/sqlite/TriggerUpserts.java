@@ -13,7 +13,7 @@ final class TriggerUpserts {
     private TriggerUpserts() {}
 
     /** Returns whether a trigger upserts a local column of {@code table}. */
- static boolean upsertsLocalColumn(List<String> triggerDefinitions, BoundTable table) {
+    static boolean upsertsLocalColumn(List<String> triggerDefinitions, BoundTable table) {
         LocalTable local = table.getLocal();
         List<String> localColumns = local.listLocalColumns(table.getTable());
         if (localColumns.isEmpty()) {

@@ -125,9 +125,66 @@ class ColumnDependentsTest extends OfficeTestBase {
         migrateTable("item: id integer", "item|1");
 
         List<String> matches = office.queryRows("SELECT rowid FROM search('word')");
+        assertThat(matches).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            title, body               ; rowid, title, body ; rowid
+            title, body, content=''   ; rowid, title, body ; rowid
+            item_id UNINDEXED, a, b   ; item_id, a, b      ; item_id
+            """)
+    void fullTextCopyFollowsAConvertedAndDroppedColumn(String definition, String columns, String rowId)
+            throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        migrateTable("item: id integer; title text; body text");
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING fts5(" + definition + ")",
+                "CREATE TRIGGER index_insert AFTER INSERT ON item BEGIN INSERT INTO search (" + columns
+                        + ") VALUES (new.id, new.title, new.body); END");
+        office.deliverChanges("+item|4|apple|t", "+item|9|bean|f");
+        String query = "SELECT " + rowId + " FROM search('%s')";
+
+        migrateTable("item: id integer; title text; body boolean", "item|4|apple|t", "item|9|bean|f");
+        assertThat(office.queryRows(query.replace("%s", "t OR f"))).isEmpty();
+        assertThat(office.queryRows(query.replace("%s", "apple 1"))).containsExactly("4");
+
+        migrateTable("item: id integer; title text", "item|4|apple", "item|9|bean");
+        assertThat(office.queryRows(query.replace("%s", "0 OR 1"))).isEmpty();
+        assertThat(office.queryRows(query.replace("%s", "bean"))).containsExactly("9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"body", "body, content=''"})
+    void fullTextIndexThatIsNoCopyKeepsItsEntries(String definition) throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        migrateTable("item: id integer; title text; body text");
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING fts5(" + definition + ")",
+                "CREATE TRIGGER index_insert AFTER INSERT ON item BEGIN INSERT INTO search (rowid, body) VALUES (new.id, new.title || ' ' || new.body); END");
+        office.deliverChanges("+item|4|apple|word");
+
+        migrateTable("item: id integer; title text", "item|4|apple");
+
+        assertThat(office.queryRows("SELECT rowid FROM search('apple')")).containsExactly("4");
+        List<String> matches = office.queryRows("SELECT rowid FROM search('word')");
         KnownIssue.expectFailure(
                 "A migration leaves some full-text indexes stale",
                 () -> assertThat(matches).isEmpty());
+    }
+
+    @Test
+    void fullTextIndexFollowsARenameDespiteATableWithTheNameOfItsView() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL maintains its own indexes");
+        migrateTable("item: id integer; body text", "item|1|word");
+        office.executeSql(
+                "CREATE TABLE search_source (name text)",
+                "CREATE VIRTUAL TABLE search USING fts5(body, content=item, content_rowid=id)",
+                "INSERT INTO search (search) VALUES ('rebuild')");
+
+        migrateTable("item: id integer; description text", "item|1|word");
+
+        assertThat(office.queryRows("SELECT body FROM search('word')")).containsExactly("word");
     }
 
     @ParameterizedTest

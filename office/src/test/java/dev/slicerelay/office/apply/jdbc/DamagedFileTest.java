@@ -85,10 +85,49 @@ class DamagedFileTest {
 
         try (OfficeDatabase.ComparisonSnapshot snapshot = office.getDatabase().openComparison(SCHEMA)) {
             Throwable error = catchThrowable(() -> snapshot.scanTable(0, _ -> {}));
-            KnownIssue.expectFailure(
-                    "An audit can overlook a damaged SQLite index",
-                    () -> assertThat(error).isNotNull());
+            assertThat(error).hasMessageContaining("damaged");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"(name COLLATE NOCASE)", "(length(name), name)", "(name) WHERE id IN (1, 2) AND NOT (name = '')"
+            })
+    void comparisonFailsOnAWrongEntryOfAComputedIndex(String definition) throws Exception {
+        office.executeSql("CREATE INDEX local_index ON item " + definition);
+        assertThat(office.computeDifference(List.of("item|1|apple"))).isEmpty();
+        int end = findRootPage("local_index") * pageSize;
+        editFile(file -> file.put(end - 1, (byte) 'x'));
+
+        assertThatThrownBy(() -> office.computeDifference(List.of("item|1|apple")))
+                .hasMessageContaining("damaged");
+    }
+
+    @Test
+    void comparisonFailsOnAWrongEntryOfATableWithoutRowid() throws Exception {
+        Schema schema = TestSchemas.parseSchema("item: id integer; name text", "tag: name text; rank integer");
+        office.setSchema(schema);
+        office.deliverChanges("+tag|fresh|5");
+        office.executeSql("CREATE INDEX by_rank ON tag (rank) WHERE rank > 0");
+        List<String> rows = List.of("item|1|apple", "tag|fresh|5");
+        assertThat(office.computeDifference(rows)).isEmpty();
+        int end = findRootPage("by_rank") * pageSize;
+        editFile(file -> file.put(end - 1, (byte) 'x'));
+        office.setSchema(schema);
+
+        assertThatThrownBy(() -> office.computeDifference(rows)).hasMessageContaining("damaged");
+    }
+
+    @Test
+    void comparisonFailsOnAWrongValueOfAnExpression() throws Exception {
+        office.executeSql("CREATE INDEX by_upper ON item (upper(name))");
+        int end = findRootPage("by_upper") * pageSize;
+        editFile(file -> file.put(end - 1, (byte) 'X'));
+
+        Throwable error = catchThrowable(() -> office.computeDifference(List.of("item|1|apple")));
+        KnownIssue.expectFailure(
+                "An audit can overlook a damaged SQLite index",
+                () -> assertThat(error).isNotNull());
     }
 
     /** The application overrides lower and NOCASE. Another version of SQLite has the same effect on round and printf. */

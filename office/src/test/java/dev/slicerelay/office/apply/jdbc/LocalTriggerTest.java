@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -194,7 +193,8 @@ class LocalTriggerTest extends OfficeTestBase {
     }
 
     private void assertUpsertedRows(String columns, String... expectedRows) throws SQLException {
-        assertThat(office.queryRows("SELECT " + columns + " FROM product ORDER BY id")).containsExactly(expectedRows);
+        assertThat(office.queryRows("SELECT " + columns + " FROM product ORDER BY id"))
+                .containsExactly(expectedRows);
     }
 
     @Test

@@ -118,10 +118,8 @@ class OutdatedValueTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT cost FROM item ORDER BY id")).containsExactly("1999", "19.99");
         List<String> matches = office.queryRows("SELECT id FROM item WHERE cost = '1999'");
-        assertThat(matches).isSubsetOf("1");
-        KnownIssue.expectFailure(
-                "A column of a STRICT table loses its affinity",
-                () -> assertThat(matches).containsExactly("1"));
+
+        assertThat(matches).containsExactly("1");
     }
 
     @Test
