@@ -4,12 +4,16 @@ import dev.slicerelay.store.rows.RowImages;
 
 /** Iterates over the entries of a {@link ChangeSet} that change one office's slice. Not thread-safe. */
 public final class ChangeCursor {
+    private static final long UNREAD = -1;
+
     private final ChangeSet changes;
     private final int slot;
     private int block = -1;
     private long beforeMask;
     private long afterMask;
     private int entry;
+
+    /** Read at its first use. */
     private long packedRow;
 
     /** Starts at the office's first entry. */
@@ -31,7 +35,7 @@ public final class ChangeCursor {
             long remaining = (beforeMask | afterMask) >>> entry;
             if (remaining != 0) {
                 entry += Long.numberOfTrailingZeros(remaining);
-                packedRow = changes.getPackedRow(entry);
+                packedRow = UNREAD;
                 return;
             }
         }
@@ -52,6 +56,9 @@ public final class ChangeCursor {
 
     /** Returns the entry's {@link ChangeSet#packRow}, or {@link Long#MAX_VALUE} after the last entry. */
     public long getPackedRow() {
+        if (packedRow == UNREAD) {
+            packedRow = changes.getPackedRow(entry);
+        }
         return packedRow;
     }
 
@@ -61,20 +68,30 @@ public final class ChangeCursor {
     }
 
     public int getTableId() {
-        return (int) (packedRow >>> 32);
+        return (int) (getPackedRow() >>> 32);
     }
 
     public int getRow() {
-        return (int) packedRow;
+        return (int) getPackedRow();
+    }
+
+    /** Returns whether the office has the row before the batch. */
+    public boolean hadRow() {
+        return (beforeMask & (1L << entry)) != 0;
+    }
+
+    /** Returns whether the office has the row after the batch. */
+    public boolean hasRow() {
+        return (afterMask & (1L << entry)) != 0;
     }
 
     /** Returns the version in the office's slice before the batch, or {@link RowImages#ABSENT}. */
     public long getOldAddress() {
-        return (beforeMask & (1L << entry)) == 0 ? RowImages.ABSENT : changes.getOldAddress(entry);
+        return hadRow() ? changes.getOldAddress(entry) : RowImages.ABSENT;
     }
 
     /** Returns the version in the office's slice after the batch, or {@link RowImages#ABSENT}. */
     public long getNewAddress() {
-        return (afterMask & (1L << entry)) == 0 ? RowImages.ABSENT : changes.getNewAddress(entry);
+        return hasRow() ? changes.getNewAddress(entry) : RowImages.ABSENT;
     }
 }

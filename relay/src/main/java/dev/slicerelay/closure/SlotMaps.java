@@ -22,7 +22,7 @@ record SlotMaps(SpillArray words, int slotLimit) {
     static final int HEADER_LENGTH = 3;
 
     /** A directory of this many words is always worth its faster search. */
-    private static final int SMALL_DIRECTORY_LENGTH = 64;
+    private static final int SMALL_DIRECTORY_LENGTH = 256;
 
     static boolean hasDirectory(int slotLimit, int slotCount) {
         return getDirectoryLength(slotLimit) <= Math.max(SMALL_DIRECTORY_LENGTH, slotCount);
@@ -57,8 +57,12 @@ record SlotMaps(SpillArray words, int slotLimit) {
         int groupCount = (int) sizes;
         long groupMasks = map + HEADER_LENGTH;
         long groupWords = groupMasks + (1L + slot / Long.SIZE) * groupCount;
+        long groups = 0;
         for (int group = 0; group < groupCount; group++) {
-            mask |= words.get(groupMasks + group) & -((words.get(groupWords + group) >>> slot) & 1);
+            groups |= ((words.get(groupWords + group) >>> slot) & 1) << group;
+        }
+        for (; groups != 0; groups &= groups - 1) {
+            mask |= words.get(groupMasks + Long.numberOfTrailingZeros(groups));
         }
         int slotCount = (int) (sizes >>> 32);
         if (slotCount == 0) {
@@ -77,7 +81,8 @@ record SlotMaps(SpillArray words, int slotLimit) {
         }
         int low = 0;
         for (int count = slotCount; count > 1; count -= count / 2) {
-            low += getListedSlot(index, low + count / 2) <= slot ? count / 2 : 0;
+            // A branch would be mispredicted at every other step.
+            low += (count / 2) & ((getListedSlot(index, low + count / 2) - slot - 1) >> 31);
         }
         return getListedSlot(index, low) == slot ? low : -1;
     }

@@ -25,7 +25,8 @@ public final class DeliveryHub implements SessionAcceptor {
     private final Readiness readiness;
     private final long relayId;
     private final DeliveryLoopFactory loopFactory;
-    private final HorizonWaiters horizonWaiters = new HorizonWaiters();
+    private final HorizonWaiters horizonWaiters;
+    private final DeliveryRate deliveryRate;
     /** The latest session of each office. A closed one stays while it holds resumable work. */
     private final Map<String, Session> sessions = new ConcurrentSkipListMap<>();
 
@@ -47,7 +48,10 @@ public final class DeliveryHub implements SessionAcceptor {
         relayId = runtime.createId();
         auditBudget = new AuditBudget(runtime.nanoClock());
         readiness = new Readiness(runtime.nanoClock());
-        loopFactory = new DeliveryLoopFactory(runtime, options, observer, horizonWaiters, auditBudget, readiness);
+        horizonWaiters = new HorizonWaiters(runtime.nanoClock());
+        deliveryRate = new DeliveryRate(options.maxDeliveryRate(), runtime.getNanos());
+        loopFactory = new DeliveryLoopFactory(
+                runtime, options, observer, horizonWaiters, deliveryRate, auditBudget, readiness);
     }
 
     /**
@@ -72,9 +76,7 @@ public final class DeliveryHub implements SessionAcceptor {
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
     public void confirmCurrent(long asOfNanos, History history) {
         Readiness.Confirmation previous = readiness.getConfirmation();
-        if (readiness.serveAttachedLedger()) {
-            horizonWaiters.notifyNewHorizon();
-        }
+        notifyNewHorizon();
         readiness.confirmCurrent(asOfNanos, history);
         if (previous != null && previous.history().acceptedMicros() != history.acceptedMicros()) {
             // Offices learn the time of the acceptance from Welcome.
@@ -112,8 +114,11 @@ public final class DeliveryHub implements SessionAcceptor {
 
     /** Wakes the sessions that wait for a new horizon. */
     public void notifyNewHorizon() {
-        readiness.serveAttachedLedger();
-        horizonWaiters.notifyNewHorizon();
+        Ledger ledger = readiness.serveAttachedLedger();
+        if (ledger != null) {
+            horizonWaiters.runDueTasks(ledger);
+        }
+        deliveryRate.updateStretch(runtime.getNanos());
     }
 
     @Override

@@ -53,7 +53,8 @@ final class DeliveryLoop {
     private boolean positionUsable;
 
     private long linkProgressCount;
-    private boolean pollPending;
+    private boolean isTimerPending;
+    private boolean isAwaitingHorizon;
 
     DeliveryLoop(
             DeliveryServices services,
@@ -144,7 +145,7 @@ final class DeliveryLoop {
                 machine.getPhase(),
                 report,
                 isCurrent ? cursor : Position.NONE,
-                slice.getLedger().computeLagMillis(cursor),
+                slice.getLedger().computeLagMillis(cursor, slot),
                 silenceMillis,
                 sender.getSentRowCount(),
                 sender.getExpectedRowCount(),
@@ -186,7 +187,7 @@ final class DeliveryLoop {
                     .onDelivered(
                             transfer.getSentRowCount(),
                             transfer.getSentByteCount(),
-                            slice.getLedger().computeLagMillis(cursor));
+                            slice.getLedger().computeLagMillis(cursor, slot));
         }
         if (transfer.isFromComparison()) {
             positionUsable = true;
@@ -265,22 +266,28 @@ final class DeliveryLoop {
         return true;
     }
 
-    /** Polls after {@code delayNanos}, or at the next horizon if that is 0, unless a poll is already pending. */
+    /** Polls after {@code delayNanos}, or after a new horizon if that is 0, unless such a poll is already pending. */
     private void schedulePoll(long delayNanos) {
-        if (pollPending) {
-            return;
-        }
-        pollPending = true;
-        Runnable task = () -> {
-            pollPending = false;
-            poll();
-        };
         SessionExecutor executor = office.executor();
-        if (delayNanos > 0) {
-            executor.scheduleTask(task, delayNanos);
-        } else {
+        if (delayNanos > 0 && !isTimerPending) {
+            isTimerPending = true;
+            executor.scheduleTask(
+                    () -> {
+                        isTimerPending = false;
+                        poll();
+                    },
+                    delayNanos);
+        } else if (delayNanos == 0 && !isAwaitingHorizon) {
+            isAwaitingHorizon = true;
             services.horizonWaiters()
-                    .runAfterHorizon(slice.getLedger(), cursor.horizon(), () -> executor.execute(task));
+                    .runAfterHorizon(
+                            slice.getLedger(),
+                            cursor.horizon(),
+                            slot,
+                            () -> executor.execute(() -> {
+                                isAwaitingHorizon = false;
+                                poll();
+                            }));
         }
     }
 
@@ -325,10 +332,8 @@ final class DeliveryLoop {
                 beginWork(slice.getPlanner().createInlineTransfer(position, plan));
             } else {
                 plan.close();
-                if (!cursor.equals(changes.getEnd())) {
-                    cursor = changes.getEnd();
-                    pacer.onEmptyPoll(nowNanos);
-                }
+                cursor = changes.getEnd();
+                freshnessChecks.answerChecks(services.readiness().getConfirmation(), cursor.horizon(), link);
             }
         }
     }

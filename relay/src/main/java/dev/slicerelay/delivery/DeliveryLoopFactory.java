@@ -9,6 +9,7 @@ final class DeliveryLoopFactory {
     private static final String NO_OFFICE_ID = "\0";
 
     private final DeliveryServices services;
+    private final DeliveryRate deliveryRate;
     private final AuditBudget auditBudget;
     private final LargeRowBudget largeRowBudget;
     private volatile PolicyState policyState = PolicyState.fromPolicy(DeliveryPolicy.UNRESTRICTED);
@@ -18,10 +19,12 @@ final class DeliveryLoopFactory {
             DeliveryOptions options,
             SessionObserver observer,
             HorizonWaiters horizonWaiters,
+            DeliveryRate deliveryRate,
             AuditBudget auditBudget,
             Readiness readiness) {
         services = new DeliveryServices(
                 runtime, options, observer, horizonWaiters, new TransferSchedulers(options.turnCount()), readiness);
+        this.deliveryRate = deliveryRate;
         this.auditBudget = auditBudget;
         largeRowBudget = new LargeRowBudget(options.largeRowBytes());
     }
@@ -62,7 +65,7 @@ final class DeliveryLoopFactory {
                 office,
                 slice,
                 new DeliveryGate(officeId, () -> policyState, office.grant()),
-                new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
+                new DeliveryPacer(options, deliveryRate, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(
                         runtime,
                         options.auditInterval(),

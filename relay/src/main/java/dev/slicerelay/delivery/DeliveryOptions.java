@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param turnBytes what a transfer may encode before the next office has its turn
  * @param turnCount how many large transfers on fast links send at once; see {@link TransferScheduler}
  * @param largeRowBytes the total size of the rows above {@code chunkBytes} that all transfers may have in memory
+ * @param maxDeliveryRate the deliveries a second to all offices from which {@link DeliveryRate} lengthens the interval
  */
 public record DeliveryOptions(
         Duration deliveryInterval,
@@ -26,7 +27,8 @@ public record DeliveryOptions(
         int chunkBytes,
         int turnBytes,
         int turnCount,
-        long largeRowBytes) {
+        long largeRowBytes,
+        int maxDeliveryRate) {
     public static final DeliveryOptions DEFAULT = new DeliveryOptions(
             Duration.ofMillis(160),
             Duration.ofSeconds(5),
@@ -36,5 +38,6 @@ public record DeliveryOptions(
             256 << 10,
             128 << 10,
             Math.max(8, Runtime.getRuntime().availableProcessors() * 3 / 2),
-            Runtime.getRuntime().maxMemory() / 16);
+            Runtime.getRuntime().maxMemory() / 16,
+            6_000 * Runtime.getRuntime().availableProcessors());
 }

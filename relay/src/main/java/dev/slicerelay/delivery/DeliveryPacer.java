@@ -14,16 +14,15 @@ final class DeliveryPacer {
     /** The interval follows this multiple of the last delivery's duration, up to this multiple of the full interval. */
     private static final int PACING_FACTOR = 3;
 
-    /** How often in one delivery interval the ledger is polled while its horizons change nothing for the office. */
-    private static final int EMPTY_POLLS_PER_INTERVAL = 4;
-
+    private final DeliveryRate rate;
     private final long minIntervalNanos;
     private final long maxIntervalNanos;
     private final long positionIntervalNanos;
     private long nextPollNanos;
     private long lastDeliveryNanos;
 
-    DeliveryPacer(DeliveryOptions options, int officeCount, long nowNanos) {
+    DeliveryPacer(DeliveryOptions options, DeliveryRate rate, int officeCount, long nowNanos) {
+        this.rate = rate;
         long fullIntervalNanos = options.deliveryInterval().toNanos();
         minIntervalNanos = fullIntervalNanos
                 * Math.clamp(officeCount, SHORTEST_INTERVAL_OFFICE_COUNT, FULL_INTERVAL_OFFICE_COUNT)
@@ -44,19 +43,17 @@ final class DeliveryPacer {
         return nowNanos - lastDeliveryNanos >= positionIntervalNanos;
     }
 
-    /** Records a poll that found new horizons without a change for the office. */
-    void onEmptyPoll(long nowNanos) {
-        nextPollNanos = nowNanos + minIntervalNanos / EMPTY_POLLS_PER_INTERVAL;
-    }
-
     void onDeliveryBegun(long nowNanos) {
+        rate.recordDelivery();
         lastDeliveryNanos = nowNanos;
     }
 
     /** Larger deliveries cost an office less per row, so one that is slow to acknowledge gets fewer. */
     void onDeliveryAcknowledged(long nowNanos) {
         long durationNanos = nowNanos - lastDeliveryNanos;
-        nextPollNanos =
-                lastDeliveryNanos + Math.clamp(PACING_FACTOR * durationNanos, minIntervalNanos, maxIntervalNanos);
+        nextPollNanos = lastDeliveryNanos
+                + Math.max(
+                        (long) (rate.getStretch() * minIntervalNanos),
+                        Math.min(PACING_FACTOR * durationNanos, maxIntervalNanos));
     }
 }

@@ -3,7 +3,6 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +31,12 @@ final class Readiness {
         attachedLedger = ledger;
     }
 
-    /** Lets sessions use the attached ledger, whose first batch must be published. Returns whether that is another ledger. */
-    boolean serveAttachedLedger() {
-        Ledger previous = servedLedger;
-        servedLedger = attachedLedger;
-        return !Objects.equals(previous, servedLedger);
+    /** Lets sessions use the attached ledger, whose first batch must be published, and returns it. */
+    @Nullable
+    Ledger serveAttachedLedger() {
+        Ledger ledger = attachedLedger;
+        servedLedger = ledger;
+        return ledger;
     }
 
     void detachLedger() {

@@ -11,6 +11,7 @@ import dev.slicerelay.ledger.compare.SliceHasher;
 import dev.slicerelay.ledger.log.MembershipLog;
 import dev.slicerelay.ledger.log.MembershipRecorder;
 import dev.slicerelay.ledger.log.OfficeHistory;
+import dev.slicerelay.ledger.plan.LivePlanner;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.plan.RecentChanges;
@@ -75,6 +76,7 @@ public final class Ledger {
 
     private final List<Slices.LayoutHorizons> layoutHorizons;
     private final TableIndexes tableIndexes;
+    private final LivePlanner livePlanner;
 
     /** The batches up to this horizon may have other table indexes or layouts than {@link #schema}. */
     private final long lastConversionHorizon;
@@ -105,14 +107,14 @@ public final class Ledger {
         schema = slices.getDefinition().getOfficeSchema();
         images = slices.getImages();
         sharedRows = new SharedRowStore(schema, images, options);
-        window = new BatchWindow(
-                new Batch(position, ChangeSet.EMPTY, options.nanoClock().getAsLong()), options.windowRetention());
+        window = new BatchWindow(position, options.nanoClock().getAsLong(), options.windowRetention());
         log = new MembershipLog(
                 directory,
                 storeId,
                 position,
                 new MembershipLog.Options(options.logRetention(), options.segmentBytes(), options.random()));
         tableIndexes = TableIndexes.forSchema(slices, schema);
+        livePlanner = new LivePlanner(schema, images, tableIndexes, options);
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();
     }
@@ -129,6 +131,7 @@ public final class Ledger {
         log = predecessor.log;
         recorded = predecessor.recorded;
         tableIndexes = TableIndexes.forSchema(slices, schema);
+        livePlanner = new LivePlanner(schema, images, tableIndexes, options);
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = Math.max(
                 findLastConversionHorizon(),
@@ -183,7 +186,7 @@ public final class Ledger {
                     }
                 },
                 options.fileExecutor());
-        window.appendBatch(new Batch(position, changes, options.nanoClock().getAsLong()));
+        window.appendBatch(position, changes, options.nanoClock().getAsLong());
         onPublished.run();
     }
 
@@ -250,15 +253,15 @@ public final class Ledger {
         return images;
     }
 
-    /** Returns the age of the first horizon after {@code position}, or 0 if there is none. */
-    public long computeLagMillis(Position position) {
+    /** Returns the age of the first horizon after {@code position} that concerns the office, or 0 if there is none. */
+    public long computeLagMillis(Position position, int slot) {
         Batch batch = window.findBatch(position.horizon());
         if (batch == null) {
             return position.equals(Position.NONE)
                     ? 0
                     : Math.max(0, getHead().createdMicros() - position.createdMicros()) / 1000;
         }
-        Batch next = batch.getNext();
+        Batch next = window.skipUnaffectedBatches(batch, slot).getNext();
         return next == null
                 ? 0
                 : TimeUnit.NANOSECONDS.toMillis(options.nanoClock().getAsLong() - next.getPublishedNanos());
@@ -274,15 +277,17 @@ public final class Ledger {
             return position;
         }
         int slot = slices.getOfficeSlots().getOrDefault(officeId, Slices.NOT_FOUND);
-        for (Batch next = batch.getNext();
-                slot != Slices.NOT_FOUND
-                        && next != null
-                        && !next.togglesOffice(slot)
-                        && next.getChanges().countEntries(slot) == 0;
-                next = next.getNext()) {
-            batch = next;
-        }
-        return batch.getPosition();
+        return window.skipUnaffectedBatches(batch, slot).getPosition();
+    }
+
+    /** See {@link BatchWindow#isAffectedAfter}. */
+    public boolean isAffectedAfter(int slot, long horizon) {
+        return window.isAffectedAfter(slot, horizon);
+    }
+
+    /** See {@link BatchWindow#retainAffectedSlots}. */
+    public void retainAffectedSlots(BitSet slots, long horizon) {
+        window.retainAffectedSlots(slots, horizon);
     }
 
     /** Returns false if this relay knows another horizon by the same number. */
@@ -383,6 +388,9 @@ public final class Ledger {
     }
 
     public Plan planRecentChanges(RecentChanges changes) {
+        if (livePlanner.canPlan(changes)) {
+            return livePlanner.planChanges(changes);
+        }
         try (PlanBuilder builder = createPlanBuilder()) {
             changes.writeDifference(tableIndexes, new BitSet(), sharedRows, builder);
             return builder.buildPlan(changes.getEnd(), changes.getSlot(), changes.getPin());

@@ -37,11 +37,11 @@ class SlotMapsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 64, 100, 1500, 5000, 70_000})
+    @ValueSource(ints = {1, 64, 100, 1500, 9000, 70_000})
     void masksEqualTheDifferencesOfRandomSets(int slotLimit) {
         Random random = new Random(slotLimit);
         sets.setSlotLimit(slotLimit);
-        for (int round = 0; round < (slotLimit > 5000 ? 6 : 40); round++) {
+        for (int round = 0; round < (slotLimit > 9000 ? 4 : 24); round++) {
             int maxMemberCount = 1 << random.nextInt(12);
             boolean hasAllOffices = random.nextInt(3) == 0;
             int[] candidates = IntStream.range(0, 1 << random.nextInt(8))

@@ -3,6 +3,7 @@ package dev.slicerelay.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,12 +14,13 @@ class DeliveryPacerTest {
     /** The clock overflows during each test, as {@link System#nanoTime} may. */
     private static final long START_NANOS = Long.MAX_VALUE - 1;
 
-    private DeliveryPacer pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, 1_500, START_NANOS);
+    private final DeliveryRate rate = new DeliveryRate(1000, START_NANOS);
+    private DeliveryPacer pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, rate, 1_500, START_NANOS);
 
     @ParameterizedTest
     @CsvSource({"1, 40", "50, 40", "100, 80", "200, 160", "5000, 160"})
     void fewerOfficesShortenTheMinimumIntervalButNotTheMaximum(int officeCount, long expectedMillis) {
-        pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, officeCount, START_NANOS);
+        pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, rate, officeCount, START_NANOS);
 
         assertThat(Duration.ofNanos(computeIntervalAfter(0))).hasMillis(expectedMillis);
         assertThat(computeIntervalAfter(2 * INTERVAL_NANOS)).isEqualTo(3 * INTERVAL_NANOS);
@@ -37,9 +39,14 @@ class DeliveryPacerTest {
     }
 
     @Test
-    void emptyPollDelaysNextPollByLessThanDeliveryInterval() {
-        pacer.onEmptyPoll(START_NANOS);
-        assertThat(pacer.getPollDelayNanos(START_NANOS)).isStrictlyBetween(0L, INTERVAL_NANOS);
+    void intervalGrowsWhileTheRelayExceedsItsRateAndThenReturns() {
+        long secondNanos = Duration.ofSeconds(1).toNanos();
+        IntStream.range(0, 1500).forEach(_ -> pacer.onDeliveryBegun(START_NANOS));
+        rate.updateStretch(START_NANOS + secondNanos);
+        assertThat(computeIntervalAfter(0)).isEqualTo(3 * INTERVAL_NANOS / 2);
+
+        rate.updateStretch(START_NANOS + 2 * secondNanos);
+        assertThat(computeIntervalAfter(0)).isEqualTo(INTERVAL_NANOS);
     }
 
     @Test

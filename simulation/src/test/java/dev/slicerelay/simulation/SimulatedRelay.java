@@ -68,7 +68,8 @@ final class SimulatedRelay {
                 environment.chooseInt(1, 100, 1 << 18),
                 environment.chooseInt(1, 200, 1 << 17),
                 environment.chooseInt(1, 1, 2, 12),
-                environment.chooseInt(1, 1 << 20));
+                environment.chooseInt(1, 1 << 20),
+                DeliveryOptions.DEFAULT.maxDeliveryRate());
         instance = createInstance();
         instance.process().kill();
     }

@@ -14,18 +14,31 @@ import org.jspecify.annotations.Nullable;
 public final class Plan implements AutoCloseable {
     private final Position target;
     private final int slot;
-    private final List<StoredGroup> groups;
-    private final SpillBuffer storage;
+    private final List<? extends Group> groups;
     private final List<Runnable> releaseActions;
+
+    /** Describes a group without reading its rows. */
+    sealed interface Group permits StoredGroup, LiveGroup {
+        int table();
+
+        Operation operation();
+
+        int rowCount();
+
+        RowGroup readGroup();
+    }
 
     record StoredGroup(
             int table,
             Operation operation,
             boolean byKey,
             int rowCount,
+            SpillBuffer storage,
             SpillBuffer.Handle data,
-            @Nullable SharedRows sharedRows) {
-        RowGroup readGroup(SpillBuffer storage) {
+            @Nullable SharedRows sharedRows)
+            implements Group {
+        @Override
+        public RowGroup readGroup() {
             byte[] bytes = storage.readBytes(data);
             return sharedRows == null
                     ? new ListedGroup(table, operation, byKey, rowCount, ByteBuffer.wrap(bytes))
@@ -33,11 +46,10 @@ public final class Plan implements AutoCloseable {
         }
     }
 
-    Plan(Position target, int slot, List<StoredGroup> groups, SpillBuffer storage, List<Runnable> releaseActions) {
+    Plan(Position target, int slot, List<? extends Group> groups, List<Runnable> releaseActions) {
         this.target = target;
         this.slot = slot;
         this.groups = groups;
-        this.storage = storage;
         this.releaseActions = releaseActions;
     }
 
@@ -56,7 +68,7 @@ public final class Plan implements AutoCloseable {
 
     public long getRowCount() {
         long count = 0;
-        for (StoredGroup group : groups) {
+        for (Group group : groups) {
             count += group.rowCount();
         }
         return count;
@@ -65,7 +77,7 @@ public final class Plan implements AutoCloseable {
     /** Returns the number of inserts and updates. */
     public long countUpserts() {
         long count = 0;
-        for (StoredGroup group : groups) {
+        for (Group group : groups) {
             count += group.operation() == Operation.DELETE ? 0 : group.rowCount();
         }
         return count;
@@ -79,17 +91,16 @@ public final class Plan implements AutoCloseable {
     public long countRows(int table, Operation operation) {
         return groups.stream()
                 .filter(group -> group.table() == table && group.operation() == operation)
-                .mapToLong(StoredGroup::rowCount)
+                .mapToLong(Group::rowCount)
                 .sum();
     }
 
     public RowGroup readGroup(int index) {
-        return groups.get(index).readGroup(storage);
+        return groups.get(index).readGroup();
     }
 
     @Override
     public void close() {
         releaseActions.forEach(Runnable::run);
-        storage.close();
     }
 }

@@ -108,6 +108,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
                             group.operation(),
                             false,
                             group.rowCount(),
+                            storage,
                             storage.writeBytes(group.toByteArray()),
                             group.rows())));
         }
@@ -122,8 +123,9 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         List<Runnable> releaseActions = new ArrayList<>(List.of(
                 retainImages(pin), pin.reserveBytes(storage.getHeapBytes() + GROUP_OVERHEAD_BYTES * groups.size())));
         selections.forEach(selection -> releaseActions.add(selection.release()));
+        releaseActions.add(storage::close);
         built = true;
-        return new Plan(target, slot, groups, storage, releaseActions);
+        return new Plan(target, slot, groups, releaseActions);
     }
 
     @Override
@@ -141,7 +143,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
 
     private void sortRows(OpenGroup group) {
         List<Plan.StoredGroup> unsorted = List.copyOf(group.stored);
-        IntFunction<RowGroup> reader = index -> unsorted.get(index).readGroup(storage);
+        IntFunction<RowGroup> reader = index -> unsorted.get(index).readGroup();
         KeySorter sorter = new KeySorter(schema.getTable(group.table), images);
 
         group.stored.clear();
@@ -152,7 +154,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     }
 
     /** Orders a table's updates before its inserts, because an update may free a unique value. */
-    private static int getDeliveryOrder(Plan.StoredGroup group) {
+    static int getDeliveryOrder(Plan.Group group) {
         return switch (group.operation()) {
             case UPDATE -> 2 * group.table();
             case INSERT -> 2 * group.table() + 1;
@@ -213,7 +215,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         void storeRows() {
             if (rowCount > 0) {
                 stored.add(new Plan.StoredGroup(
-                        table, operation, byKey, rowCount, storage.writeBytes(data.toByteArray()), null));
+                        table, operation, byKey, rowCount, storage, storage.writeBytes(data.toByteArray()), null));
                 data.clear();
                 rowCount = 0;
                 lastAddress = RowImages.ABSENT;

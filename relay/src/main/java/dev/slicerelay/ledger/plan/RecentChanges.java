@@ -18,6 +18,7 @@ public final class RecentChanges implements AutoCloseable {
     private final Position end;
 
     private long entryCount;
+    private int maxBatchEntryCount;
     private boolean officeToggled;
 
     public RecentChanges(BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
@@ -27,7 +28,7 @@ public final class RecentChanges implements AutoCloseable {
     public RecentChanges(BatchWindow.Pin pin, int slot, long endHorizon) {
         this.pin = pin;
         this.slot = slot;
-        Batch last = pin.getBatch();
+        Batch last = pin.skipUnaffectedBatches(slot, endHorizon);
 
         for (Batch batch = last.getNext();
                 batch != null && batch.getPosition().horizon() <= endHorizon;
@@ -38,6 +39,7 @@ public final class RecentChanges implements AutoCloseable {
                 batches.add(batch);
             }
             entryCount += count;
+            maxBatchEntryCount = Math.max(maxBatchEntryCount, count);
             officeToggled |= batch.togglesOffice(slot);
             last = batch;
         }
@@ -50,8 +52,11 @@ public final class RecentChanges implements AutoCloseable {
      */
     private static long findEndHorizon(BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
         long endHorizon = Long.MAX_VALUE;
-        for (Batch batch = pin.getBatch().getNext(); batch != null; batch = batch.getNext()) {
+        for (Batch batch = pin.skipUnaffectedBatches(slot, endHorizon).getNext();
+                batch != null;
+                batch = batch.getNext()) {
             if (batch.getPosition().horizon() >= minEndHorizon
+                    && batch.getChanges().size() > largeEntryCount
                     && batch.getChanges().countEntries(slot) > largeEntryCount) {
                 endHorizon = batch.getPosition().horizon();
             }
@@ -66,6 +71,15 @@ public final class RecentChanges implements AutoCloseable {
     /** Returns an upper bound of the number of changed rows, and so of the cost of planning them. */
     public long getEntryCount() {
         return entryCount;
+    }
+
+    int getMaxBatchEntryCount() {
+        return maxBatchEntryCount;
+    }
+
+    /** Returns the batches that have entries for the office. */
+    List<Batch> getBatches() {
+        return batches;
     }
 
     /** Returns false if the office needs a catch-up or a reconciliation instead. */

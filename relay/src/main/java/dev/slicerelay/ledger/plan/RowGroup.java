@@ -15,7 +15,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of one table that get the same operation. */
-public sealed interface RowGroup permits ListedGroup, SelectedGroup {
+public sealed interface RowGroup permits ListedGroup, LiveGroup, SelectedGroup {
     /**
      * A row's image, or its key in a delete.
      *

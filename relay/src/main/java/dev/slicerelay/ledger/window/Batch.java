@@ -12,9 +12,11 @@ public final class Batch {
     private final ChangeSet changes;
     private final long publishedNanos;
     private final int[] toggledSlots;
+    private final long firstSequence;
     private volatile @Nullable Batch next;
 
-    public Batch(Position position, ChangeSet changes, long publishedNanos) {
+    Batch(Position position, ChangeSet changes, long publishedNanos, long firstSequence) {
+        this.firstSequence = firstSequence;
         this.position = position;
         this.publishedNanos = publishedNanos;
         toggledSlots = changes.getToggledSlots();
@@ -27,6 +29,11 @@ public final class Batch {
 
     public ChangeSet getChanges() {
         return changes;
+    }
+
+    /** Returns the number of entries in all earlier batches of the window. */
+    public long getFirstSequence() {
+        return firstSequence;
     }
 
     long getByteCount() {

@@ -1,12 +1,15 @@
 package dev.slicerelay.ledger.window;
 
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,8 @@ public final class BatchWindow {
     private static final long BATCH_OVERHEAD_BYTES = 256;
 
     private final long retentionNanos;
-    private final Map<Long, Batch> batches = new HashMap<>();
+    private final Map<Long, Batch> batches = new ConcurrentHashMap<>();
+    private final SlotActivity activity = new SlotActivity();
     private final TreeMap<Long, Integer> graphPins = new TreeMap<>();
     private final TreeMap<Long, Integer> imagePins = new TreeMap<>();
     private final Set<Pin> suspendedPins = new HashSet<>();
@@ -32,7 +36,8 @@ public final class BatchWindow {
     private volatile Batch head;
     private long byteCount;
 
-    public BatchWindow(Batch first, Duration retention) {
+    public BatchWindow(Position position, long nowNanos, Duration retention) {
+        Batch first = new Batch(position, ChangeSet.EMPTY, nowNanos, 0);
         retentionNanos = retention.toNanos();
         oldest = first;
         head = first;
@@ -46,15 +51,57 @@ public final class BatchWindow {
         return head;
     }
 
-    public synchronized void appendBatch(Batch batch) {
+    public void appendBatch(Position position, ChangeSet changes, long nowNanos) {
+        Batch last = head;
+        activity.recordBatch(last.getPosition().horizon(), position.horizon(), changes);
+        publishBatch(new Batch(
+                position,
+                changes,
+                nowNanos,
+                last.getFirstSequence() + last.getChanges().size()));
+    }
+
+    private synchronized void publishBatch(Batch batch) {
         batches.put(batch.getPosition().horizon(), batch);
         byteCount += BATCH_OVERHEAD_BYTES + batch.getByteCount();
         head.setNext(batch);
         head = batch;
     }
 
-    public synchronized @Nullable Batch findBatch(long horizon) {
+    public @Nullable Batch findBatch(long horizon) {
         return batches.get(horizon);
+    }
+
+    /** Returns false only if no batch after {@code horizon}, up to a head that was read earlier, concerns the office. */
+    public boolean isAffectedAfter(int slot, long horizon) {
+        return activity.isAffectedAfter(slot, horizon);
+    }
+
+    /** Clears the {@code slots} for which {@link #isAffectedAfter} is false. */
+    public void retainAffectedSlots(BitSet slots, long horizon) {
+        activity.retainAffectedSlots(slots, horizon);
+    }
+
+    /** Returns the last batch from {@code start} on up to which nothing changes for the office. */
+    public Batch skipUnaffectedBatches(Batch start, int slot) {
+        Batch batch = findUnaffectedHead(start, slot);
+        for (Batch next = batch.getNext();
+                slot != Slices.NOT_FOUND
+                        && next != null
+                        && !next.togglesOffice(slot)
+                        && next.getChanges().countEntries(slot) == 0;
+                next = next.getNext()) {
+            batch = next;
+        }
+        return batch;
+    }
+
+    /** Returns the head if no batch after {@code start} concerns the office, and otherwise {@code start}, in constant time. */
+    private Batch findUnaffectedHead(Batch start, int slot) {
+        Batch last = head;
+        long horizon = start.getPosition().horizon();
+        // A batch is linked before it becomes the head.
+        return last.getPosition().horizon() <= horizon || isAffectedAfter(slot, horizon) ? start : last;
     }
 
     /** Pins {@code horizon} and all later ones, or returns null if it is not in the window. */
@@ -121,6 +168,12 @@ public final class BatchWindow {
                 throw new IllegalStateException("horizon " + position.horizon() + " is no longer pinned");
             }
             return pinned;
+        }
+
+        /** Returns the head if it is no later than {@code maxHorizon} and nothing changes for the office up to it, or else the pinned batch. */
+        public Batch skipUnaffectedBatches(int slot, long maxHorizon) {
+            Batch last = findUnaffectedHead(getBatch(), slot);
+            return last.getPosition().horizon() <= maxHorizon ? last : getBatch();
         }
 
         /** Allows the window to revoke this pin. Its owner must read nothing until {@link #tryResume} succeeds. */
