@@ -15,8 +15,8 @@ import java.util.Queue;
  * bounded. Not thread-safe.
  */
 public final class DirectPageWriter implements ShadowFile, Closeable {
-    private static final int RUN_BYTES = 512 * 1024;
-    private static final long MAX_IN_FLIGHT_BYTES = 4L * 1024 * 1024;
+    private static final int RUN_BYTES = 1024 * 1024;
+    private static final long MAX_IN_FLIGHT_BYTES = 3L * 1024 * 1024;
     /** Dropping a shorter range from the page cache is not worth a call. */
     private static final int MIN_EVICTED_BYTES = 64 * 1024;
 

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
+import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -49,22 +49,21 @@ public final class NativeFile implements Closeable {
     private static final int EAGAIN = 11;
     private static final int EACCES = 13;
 
-    private static final SymbolLookup LIBC = Linker.nativeLinker().defaultLookup();
     private static final MethodHandle CALL = Linker.nativeLinker()
             .downcallHandle(
                     FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                     Linker.Option.captureCallState("errno"),
                     Linker.Option.firstVariadicArg(2));
 
-    private static final MemorySegment OPEN = LIBC.findOrThrow("open");
-    private static final MemorySegment CLOSE = LIBC.findOrThrow("close");
-    private static final MemorySegment PREAD = LIBC.findOrThrow("pread");
-    private static final MemorySegment PWRITE = LIBC.findOrThrow("pwrite");
-    private static final MemorySegment FCNTL = LIBC.findOrThrow("fcntl");
-    private static final MemorySegment FTRUNCATE = LIBC.findOrThrow("ftruncate");
-    private static final MemorySegment FADVISE = LIBC.findOrThrow("posix_fadvise");
-    private static final MemorySegment SYNC_FILE_RANGE = LIBC.findOrThrow("sync_file_range");
-    private static final MemorySegment STRERROR = LIBC.findOrThrow("strerror");
+    private static final MemorySegment OPEN = findFunction("open");
+    private static final MemorySegment CLOSE = findFunction("close");
+    private static final MemorySegment PREAD = findFunction("pread");
+    private static final MemorySegment PWRITE = findFunction("pwrite");
+    private static final MemorySegment FCNTL = findFunction("fcntl");
+    private static final MemorySegment FTRUNCATE = findFunction("ftruncate");
+    private static final MemorySegment FADVISE = findFunction("posix_fadvise");
+    private static final MemorySegment SYNC_FILE_RANGE = findFunction("sync_file_range");
+    private static final MemorySegment STRERROR = findFunction("strerror");
 
     private final Path path;
     private final int descriptor;
@@ -82,6 +81,17 @@ public final class NativeFile implements Closeable {
             descriptor = checkResult("open", callFunction(OPEN, getAddress(string), O_RDWR_CLOEXEC, 0, 0));
         } finally {
             Reference.reachabilityFence(string);
+        }
+    }
+
+    /** Unlike the JDK's lookup, {@code dlsym} returns a preloaded replacement of the function, as SQLite's own calls use. */
+    private static MemorySegment findFunction(String name) {
+        MemorySegment dlsym = Linker.nativeLinker().defaultLookup().findOrThrow("dlsym");
+        try (Arena arena = Arena.ofConfined()) {
+            return MemorySegment.ofAddress((long) CALL.invokeExact(
+                    dlsym, arena.allocate(JAVA_LONG), 0L, arena.allocateFrom(name).address(), 0L, 0L));
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot find the C function " + name, e);
         }
     }
 

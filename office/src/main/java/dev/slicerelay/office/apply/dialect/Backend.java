@@ -16,6 +16,9 @@ public interface Backend extends AutoCloseable {
     /** Makes the writer's next transaction compile local functions again. Only the writer's thread may call it. */
     default void invalidateFunctions() {}
 
+    /** Turns the operating system's read-ahead for the writer off, or on again. Only the writer's thread may call it. */
+    default void setReadAhead(boolean isEnabled) {}
+
     /** Reports that a call on the writer has returned, so that the office is not blocked on the database. */
     default void recordProgress() {}
 

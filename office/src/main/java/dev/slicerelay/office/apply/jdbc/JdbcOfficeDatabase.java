@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class JdbcOfficeDatabase implements OfficeDatabase {
     private static final Logger LOG = LoggerFactory.getLogger(JdbcOfficeDatabase.class);
 
+    /** A delivery of up to this many rows reads too few pages to gain from read-ahead. */
+    private static final int MAX_SCATTERED_ROW_COUNT = 2000;
+
     private final Backend backend;
     private final String officeId;
     private final String sourceId;
@@ -137,9 +140,16 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     backend.invalidateFunctions();
                     current.setKeyComparisons(keyComparisons);
                 }
+                boolean readsSinglePages = schema.equals(stored) && expectedRowCount <= MAX_SCATTERED_ROW_COUNT;
                 try {
+                    if (readsSinglePages) {
+                        backend.setReadAhead(false);
+                    }
                     current.applyDelivery(schema, to, chunks, expectedRowCount);
                 } finally {
+                    if (readsSinglePages) {
+                        backend.setReadAhead(true);
+                    }
                     if (isMigration) {
                         // A trigger may have fired before the DDL, or after DDL that was rolled back.
                         backend.invalidateFunctions();

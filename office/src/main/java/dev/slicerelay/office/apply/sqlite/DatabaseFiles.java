@@ -35,6 +35,7 @@ final class DatabaseFiles implements AutoCloseable {
     private final RandomAccessFile walContent;
     private final SqlSession lastSession;
     private @Nullable DirectFile directWal;
+    private @Nullable NativeFile nativeDatabase;
     private @Nullable PrefetchingFile prefetchingFile;
     private @Nullable String walLossMessage;
 
@@ -74,10 +75,19 @@ final class DatabaseFiles implements AutoCloseable {
     /** Returns the reader of page merges, which only the writer's thread may use. Needs Linux on x86-64. */
     PrefetchingFile getPrefetchingFile() throws IOException, SQLException {
         if (prefetchingFile == null) {
-            prefetchingFile = new PrefetchingFile(LockedDescriptors.openNativeFile(database));
+            prefetchingFile = new PrefetchingFile(getNativeDatabase());
         }
-        requireUnchanged();
         return prefetchingFile;
+    }
+
+    /** Needs Linux on x86-64. */
+    synchronized NativeFile getNativeDatabase() throws IOException, SQLException {
+        if (nativeDatabase == null) {
+            NativeFile file = LockedDescriptors.openNativeFile(database);
+            requireUnchanged();
+            nativeDatabase = file;
+        }
+        return nativeDatabase;
     }
 
     /** Needs Linux on x86-64. */

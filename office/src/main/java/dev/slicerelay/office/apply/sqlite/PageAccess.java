@@ -23,8 +23,15 @@ public final class PageAccess {
 
     /** Returns null if page transactions may be used. */
     public @Nullable String findUnsupportedReason() {
-        String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
-        return platform.equals(TESTED_PLATFORM) ? null : "page merges are not supported on " + platform;
+        return isPlatformSupported() ? null : "page merges are not supported on " + getPlatform();
+    }
+
+    static boolean isPlatformSupported() {
+        return getPlatform().equals(TESTED_PLATFORM);
+    }
+
+    private static String getPlatform() {
+        return System.getProperty("os.name") + " " + System.getProperty("os.arch");
     }
 
     public Path getPath() {

@@ -40,6 +40,7 @@ public final class SqliteBackend implements Backend {
     private final FileChannel lockChannel;
     private @Nullable FileIdentity writtenFile;
     private @Nullable SqliteDialect writer;
+    private @Nullable WriterDescriptor writerDescriptor;
 
     public SqliteBackend(Path path) {
         try {
@@ -100,6 +101,7 @@ public final class SqliteBackend implements Backend {
             writtenFile.requireUnchanged();
         }
         writtenFile = null;
+        writerDescriptor = new WriterDescriptor(file);
         SqlSession session = openSession(
                 "",
                 "PRAGMA page_size = " + PAGE_BYTES,
@@ -110,9 +112,15 @@ public final class SqliteBackend implements Backend {
                 "PRAGMA wal_autocheckpoint = 0",
                 "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
                 "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
+        writerDescriptor.findDescriptor();
         writtenFile = FileIdentity.readIdentity(file);
         writer = new SqliteDialect(session, surrogates, file);
         return writer;
+    }
+
+    @Override
+    public void setReadAhead(boolean isEnabled) {
+        requireNonNull(writerDescriptor).setReadAhead(requireNonNull(writer).getLog().files(), isEnabled);
     }
 
     private SqlSession openSession(String parameters, String... setupStatements) throws SQLException {
