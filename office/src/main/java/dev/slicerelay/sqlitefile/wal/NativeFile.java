@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -89,7 +89,12 @@ public final class NativeFile implements Closeable {
         MemorySegment dlsym = Linker.nativeLinker().defaultLookup().findOrThrow("dlsym");
         try (Arena arena = Arena.ofConfined()) {
             return MemorySegment.ofAddress((long) CALL.invokeExact(
-                    dlsym, arena.allocate(JAVA_LONG), 0L, arena.allocateFrom(name).address(), 0L, 0L));
+                    dlsym,
+                    arena.allocate(JAVA_LONG),
+                    0L,
+                    arena.allocateFrom(name).address(),
+                    0L,
+                    0L));
         } catch (Throwable e) {
             throw new IllegalStateException("cannot find the C function " + name, e);
         }

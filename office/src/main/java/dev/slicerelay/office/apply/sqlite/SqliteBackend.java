@@ -120,7 +120,8 @@ public final class SqliteBackend implements Backend {
 
     @Override
     public void setReadAhead(boolean isEnabled) {
-        requireNonNull(writerDescriptor).setReadAhead(requireNonNull(writer).getLog().files(), isEnabled);
+        requireNonNull(writerDescriptor)
+                .setReadAhead(requireNonNull(writer).getLog().files(), isEnabled);
     }
 
     private SqlSession openSession(String parameters, String... setupStatements) throws SQLException {

@@ -14,11 +14,12 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A power loss before any sync, or after any delivery, leaves a whole delivery that is no older than the last acknowledged. */
+/** A power loss before any sync, or after any delivery, leaves a whole delivery that is no older than the last acknowledged, and every local commit. */
 class PowerLossTest {
     private static final String FILE_NAME = "office.db";
+    private static final int PERMANENT_ID = 600;
 
     private final Random random = new Random(1);
     private final Map<Integer, String> rows = new TreeMap<>();
@@ -27,8 +28,17 @@ class PowerLossTest {
     private final Path directory;
     private final PowerLossDisk disk;
     private int acknowledgedHorizon;
+    private int acknowledgedSaleCount;
 
-    private record Image(Path directory, int acknowledgedHorizon) {}
+    /** How deliveries are written. */
+    enum Mode {
+        SQL,
+        DIRECT,
+        BESIDE_LOCAL_WRITES,
+        WAL
+    }
+
+    private record Image(Path directory, int acknowledgedHorizon, int acknowledgedSaleCount) {}
 
     PowerLossTest(@TempDir Path parent) throws IOException {
         directory = parent.toRealPath().resolve("office");
@@ -36,19 +46,35 @@ class PowerLossTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {OfficeDatabases.NO_PAGE_MERGE, 0})
-    void keepsEveryAcknowledgedDelivery(long minMergedRowCount) throws Exception {
-        FileOperations.setSyncListener(this::recordSync);
+    @EnumSource
+    void keepsEveryAcknowledgedDelivery(Mode mode) throws Exception {
+        long minMergedRowCount = mode == Mode.SQL ? OfficeDatabases.NO_PAGE_MERGE : 0;
         try (SqliteSyncInterceptor _ = new SqliteSyncInterceptor(this::recordSync);
                 TestOffice office = new TestOffice(
                         TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString(), minMergedRowCount)) {
+            Runnable localWrite = () -> {
+                if (mode == Mode.BESIDE_LOCAL_WRITES && acknowledgedHorizon > 0 && random.nextInt(4) > 0) {
+                    writeLocally(office);
+                }
+            };
+            FileOperations.setSyncListener(path -> {
+                recordSync(path);
+                if (path.endsWith(FILE_NAME)) {
+                    localWrite.run();
+                }
+            });
+            if (mode == Mode.WAL) {
+                office.executeSql("CREATE TABLE _litestream_lock (id INTEGER)");
+            }
             for (int round = 0; round < 30; round++) {
-                office.deliverChanges(createChanges());
+                office.deliverChunks(office.encodeChanges(createChanges()), localWrite);
                 assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on")))
                         .isEmpty();
                 acknowledgedHorizon++;
                 writeImage();
-                if (round % 7 == 6) {
+                if (round == 0 && mode == Mode.BESIDE_LOCAL_WRITES) {
+                    office.executeSql("CREATE TABLE sale (receipt)", "ALTER TABLE product ADD sale_count");
+                } else if (round % 7 == 6) {
                     office.executeSql("PRAGMA wal_checkpoint");
                 } else if (round % 11 == 10) {
                     office.restartOffice();
@@ -62,9 +88,29 @@ class PowerLossTest {
         }
     }
 
+    /** Commits a sale, frees the pages of the previous one, and counts it in the product that no delivery deletes. */
+    private void writeLocally(TestOffice office) {
+        try {
+            office.executeSql(
+                    "BEGIN IMMEDIATE",
+                    "UPDATE sale SET receipt = NULL WHERE receipt NOT NULL",
+                    "INSERT INTO sale VALUES (zeroblob(" + random.nextInt(40_000) + "))",
+                    "UPDATE product SET sale_count = " + (acknowledgedSaleCount + 1) + " WHERE id = " + PERMANENT_ID,
+                    "COMMIT");
+            acknowledgedSaleCount++;
+        } catch (SQLException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     private List<String> createChanges() {
         List<String> changes = new ArrayList<>();
-        for (int id : random.ints(1 + random.nextInt(200), 0, 600).distinct().toArray()) {
+        if (rows.isEmpty()) {
+            rows.put(PERMANENT_ID, PERMANENT_ID + "|permanent|saw");
+            changes.add("+product|" + rows.get(PERMANENT_ID) + "|null");
+        }
+        for (int id :
+                random.ints(1 + random.nextInt(200), 0, PERMANENT_ID).distinct().toArray()) {
             String row =
                     id + "|code" + id + "|" + Long.toString(random.nextLong()).repeat(1 + random.nextInt(8));
             if (rows.put(id, row) == null) {
@@ -89,7 +135,9 @@ class PowerLossTest {
 
     private void writeImage() {
         images.add(new Image(
-                disk.writeImage(directory.resolveSibling("image-" + images.size()), random), acknowledgedHorizon));
+                disk.writeImage(directory.resolveSibling("image-" + images.size()), random),
+                acknowledgedHorizon,
+                acknowledgedSaleCount));
     }
 
     private void checkImage(Image image) throws SQLException {
@@ -101,6 +149,12 @@ class PowerLossTest {
             if (horizon > 0) {
                 assertThat(office.queryRows("SELECT id, code, name FROM product ORDER BY id"))
                         .isEqualTo(rowsByHorizon.get(horizon));
+            }
+            if (image.acknowledgedSaleCount() > 0) {
+                int saleCount = office.queryRows("SELECT 1 FROM sale").size();
+                assertThat(saleCount).isBetween(image.acknowledgedSaleCount(), image.acknowledgedSaleCount() + 1);
+                assertThat(office.queryRows("SELECT sale_count FROM product WHERE id = " + PERMANENT_ID))
+                        .containsExactly(String.valueOf(saleCount));
             }
         }
     }
