@@ -3,7 +3,6 @@ package dev.slicerelay.protocol;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
-import java.util.BitSet;
 import java.util.List;
 
 /** Row images parsed into columns, from which {@link ChunkCodec} encodes any selection of rows. Immutable. */
@@ -14,8 +13,8 @@ public final class RowColumns {
     /** At {@link #getColumnStart} plus the row: the long value, or the offset and length of a byte string. */
     private final long[] values;
 
-    /** It has the indexes of {@link #values}. */
-    private final BitSet nulls;
+    /** Its bits have the indexes of {@link #values}. */
+    private final long[] nulls;
 
     private final byte[] byteStrings;
 
@@ -37,7 +36,7 @@ public final class RowColumns {
     }
 
     private static Builder parseImages(List<Column> columns, List<byte[]> images) {
-        Builder builder = new Builder(columns, images.size());
+        Builder builder = new Builder(columns, images.size(), 0);
         for (int row = 0; row < images.size(); row++) {
             builder.setImage(row, images.get(row));
         }
@@ -50,10 +49,12 @@ public final class RowColumns {
         private final boolean[] longColumns;
         private final boolean[] columnsWithNulls;
         private final long[] values;
-        private final BitSet nulls = new BitSet();
-        private final ByteWriter strings = new ByteWriter();
+        private final long[] nulls;
+        private final ByteWriter strings;
 
-        public Builder(List<Column> columns, int rowCount) {
+        /** {@code stringBytes} is the expected size of all byte strings. */
+        public Builder(List<Column> columns, int rowCount, int stringBytes) {
+            strings = new ByteWriter(stringBytes);
             this.rowCount = rowCount;
             longColumns = new boolean[columns.size()];
             for (int column = 0; column < longColumns.length; column++) {
@@ -61,6 +62,7 @@ public final class RowColumns {
             }
             columnsWithNulls = new boolean[longColumns.length];
             values = new long[longColumns.length * rowCount];
+            nulls = new long[Math.ceilDiv(values.length, Long.SIZE)];
         }
 
         public void setImage(int row, byte[] image) {
@@ -79,13 +81,28 @@ public final class RowColumns {
             }
         }
 
-        public void setNull(int column, int row) {
-            nulls.set(column * rowCount + row);
-            columnsWithNulls[column] = true;
+        private void setNull(int column, int row) {
+            markNull(column, row, 1);
+        }
+
+        /** Makes a value NULL if {@code bit} is 1, and leaves it if that is 0. It has no branch to mispredict. */
+        public void markNull(int column, int row, long bit) {
+            int index = getValueIndex(column, row);
+            nulls[index >>> 6] |= bit << index;
+            columnsWithNulls[column] |= bit != 0;
+        }
+
+        /** Returns the array in which {@link #setLong} sets the element at {@link #getValueIndex}. */
+        public long[] getValues() {
+            return values;
+        }
+
+        public int getValueIndex(int column, int row) {
+            return column * rowCount + row;
         }
 
         public void setLong(int column, int row, long value) {
-            values[column * rowCount + row] = value;
+            values[getValueIndex(column, row)] = value;
         }
 
         /** Sets a value that the caller appends to {@link #getByteStrings} at {@code offset}. */
@@ -99,7 +116,7 @@ public final class RowColumns {
     }
 
     public long getByteCount() {
-        return (long) Long.BYTES * values.length + nulls.size() / Byte.SIZE + byteStrings.length;
+        return (long) Long.BYTES * (values.length + nulls.length) + byteStrings.length;
     }
 
     int getColumnStart(int column) {
@@ -115,7 +132,7 @@ public final class RowColumns {
     }
 
     boolean isNull(int valueIndex) {
-        return nulls.get(valueIndex);
+        return ((nulls[valueIndex >>> 6] >>> valueIndex) & 1) != 0;
     }
 
     byte[] getByteStrings() {

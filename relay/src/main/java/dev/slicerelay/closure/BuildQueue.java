@@ -7,7 +7,9 @@ import dev.slicerelay.store.sets.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
@@ -20,6 +22,7 @@ final class BuildQueue {
     /** Nodes that are built in one pass over the rows in [fromRow, toRow): the edges and masks of a table, or one other node. */
     record Range(List<GraphNode> nodes, int fromRow, int toRow) {}
 
+    private static final int MAX_TABLES_PER_STEP = 8;
     private static final int MIN_ROWS_PER_STEP = 1 << 16;
     private static final int MAX_ROWS_PER_STEP = 1 << 22;
 
@@ -68,7 +71,7 @@ final class BuildQueue {
         List<Range> ranges = new ArrayList<>();
         for (long cost = 0; cost < maxCost && !passes.isEmpty(); ) {
             long rowCost = getRowCost(passes.getFirst().getFirst());
-            ranges.add(takeRange(Math.ceilDiv(maxCost - cost, rowCost)));
+            ranges.add(takeRange(passes.getFirst(), Math.ceilDiv(maxCost - cost, rowCost)));
             long rangeCost =
                     rowCost * (ranges.getLast().toRow() - ranges.getLast().fromRow());
             cost += rangeCost;
@@ -86,12 +89,51 @@ final class BuildQueue {
                 passes.stream().mapToLong(pass -> pass.getFirst().getRowLimit()).sum();
         int stepRowCount = Math.clamp(totalRowCount / 128, MIN_ROWS_PER_STEP, MAX_ROWS_PER_STEP);
         while (!passes.isEmpty()) {
+            GraphNode node = passes.getFirst().getFirst();
+            if (isLinked(node)) {
+                linkAllTables(stepRowCount);
+            } else {
+                List<Range> ranges = new ArrayList<>();
+                for (long rowCount = 0;
+                        rowCount < stepRowCount
+                                && !passes.isEmpty()
+                                && !isLinked(passes.getFirst().getFirst()); ) {
+                    ranges.add(takeRange(
+                            passes.getFirst(),
+                            isBuiltAtOnce(passes.getFirst().getFirst()) ? Long.MAX_VALUE : stepRowCount - rowCount));
+                    rowCount += ranges.getLast().toRow() - ranges.getLast().fromRow();
+                }
+                buildRanges(ranges, new ReentrantLock());
+            }
+        }
+    }
+
+    private static boolean isLinked(GraphNode node) {
+        return node instanceof Edge || node instanceof RuleMask;
+    }
+
+    private static boolean isBuiltAtOnce(GraphNode node) {
+        return node instanceof ChildSets || (node instanceof Layer layer && layer.isCyclic());
+    }
+
+    /** One thread lists the children of an edge, so each step has a share of the largest few tables. They do not depend on each other. */
+    private void linkAllTables(int stepRowCount) {
+        List<List<GraphNode>> largestFirst = passes.stream()
+                .filter(pass -> isLinked(pass.getFirst()))
+                .sorted(Comparator.comparingInt(pass -> -pass.getFirst().getRowLimit()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        int share = Math.ceilDiv(stepRowCount, Math.min(ParallelTasks.MAX_THREAD_COUNT, MAX_TABLES_PER_STEP));
+        while (!largestFirst.isEmpty()) {
             List<Range> ranges = new ArrayList<>();
-            for (long rowCount = 0; rowCount < stepRowCount && !passes.isEmpty(); ) {
-                GraphNode node = passes.getFirst().getFirst();
-                boolean isWhole = node instanceof ChildSets || (node instanceof Layer layer && layer.isCyclic());
-                ranges.add(takeRange(isWhole ? Long.MAX_VALUE : stepRowCount - rowCount));
+            long rowCount = 0;
+            for (Iterator<List<GraphNode>> remaining = largestFirst.iterator();
+                    remaining.hasNext() && rowCount < stepRowCount; ) {
+                List<GraphNode> pass = remaining.next();
+                ranges.add(takeRange(pass, share));
                 rowCount += ranges.getLast().toRow() - ranges.getLast().fromRow();
+                if (pass.getFirst().isBuilt()) {
+                    remaining.remove();
+                }
             }
             buildRanges(ranges, new ReentrantLock());
         }
@@ -116,14 +158,13 @@ final class BuildQueue {
         resources.packArrays(writeLock);
     }
 
-    private Range takeRange(long maxRowCount) {
-        GraphNode node = passes.getFirst().getFirst();
+    private Range takeRange(List<GraphNode> pass, long maxRowCount) {
+        GraphNode node = pass.getFirst();
         int fromRow = node.getCoveredRowLimit();
-        Range range = new Range(
-                passes.getFirst(), fromRow, fromRow + Math.clamp(maxRowCount, 0, node.getRowLimit() - fromRow));
-        range.nodes().forEach(member -> member.coverRows(range.toRow()));
+        Range range = new Range(pass, fromRow, fromRow + Math.clamp(maxRowCount, 0, node.getRowLimit() - fromRow));
+        pass.forEach(member -> member.coverRows(range.toRow()));
         if (node.isBuilt()) {
-            passes.removeFirst();
+            passes.remove(pass);
         }
         return range;
     }

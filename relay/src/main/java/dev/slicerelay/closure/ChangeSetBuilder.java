@@ -127,8 +127,13 @@ final class ChangeSetBuilder {
         int[] rows = new int[Prefetcher.GROUP_SIZE / 2];
         int[] sets = new int[Prefetcher.GROUP_SIZE];
         for (int first = start; first < end; first += rows.length) {
+            int rowCount = Math.min(rows.length, end - first);
+            for (int index = 0; index < rowCount; index++) {
+                rows[index] = changes.getRow(first + index);
+            }
+            table.index.prefetchAddresses(worker.prefetcher().startAt(rows, 0, rowCount));
             int count = 0;
-            for (int index = first; index < Math.min(end, first + rows.length); index++) {
+            for (int index = first; index < first + rowCount; index++) {
                 int row = changes.getRow(index);
                 if (changes.getOldAddress(index) == table.index.getAddress(row)) {
                     sets[2 * count] = changes.getOldSet(index);

@@ -268,10 +268,14 @@ final class Edge extends GraphNode {
     void listChildren(int fromRow, int toRow) {
         if (hasChildLists) {
             children.reserveChildren(toRow);
-            for (int child = toRow - 1; child >= fromRow; child--) {
-                int value = getValue(child);
-                if (value != NOT_FOUND) {
-                    children.addChild(value, child);
+            int[] links = new int[Math.min(toRow - fromRow, SCANNED_ROW_COUNT)];
+            for (int endRow = toRow; endRow > fromRow; endRow -= links.length) {
+                int firstRow = Math.max(fromRow, endRow - links.length);
+                values.copyInts(firstRow, endRow - firstRow, links);
+                for (int child = endRow - 1; child >= firstRow; child--) {
+                    if (links[child - firstRow] != 0) {
+                        children.addChild(links[child - firstRow] - 1, child);
+                    }
                 }
             }
         }

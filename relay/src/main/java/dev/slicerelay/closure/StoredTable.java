@@ -6,20 +6,16 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.StoreResources;
-import dev.slicerelay.store.memory.BlockHeap;
 import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
-import dev.slicerelay.store.sets.OfficeSets;
-import dev.slicerelay.store.sets.SetStore;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * in {@link #changes}, from which the commit updates the graph.
  */
 final class StoredTable {
-    private static final int BLOCK_SHIFT = 4;
+    static final int BLOCK_SHIFT = 4;
     private static final int SCANNED_BLOCK_COUNT = 32;
     private static final int GROUPS_PER_TASK = 4;
 
@@ -43,7 +39,7 @@ final class StoredTable {
     private final StoreResources resources;
 
     /** For each block of 16 rows, the horizon of its latest version. */
-    private final PagedArray blockHorizons;
+    final PagedArray blockHorizons;
 
     /** The source partition of each row. It stays unallocated while all are 0, as in a table that is not partitioned. */
     private final PackedArray partitions;
@@ -269,62 +265,9 @@ final class StoredTable {
         });
     }
 
-    /** Implements {@link Slices#scanRows}. It skips the pages of {@link #sliceSets} that have no changed row, or no set with the slot. */
+    /** Implements {@link Slices#scanRows}. */
     void scanRows(int fromRow, int toRow, int slot, long changedAfter, Slices.RowConsumer consumer) {
-        int rowLimit = Math.min(toRow, getRowLimit());
-        int endBlock = Math.ceilDiv(rowLimit, 1 << BLOCK_SHIFT);
-        int[] sets = new int[PackedArray.PAGE_LENGTH];
-        IntPredicate filter = resources.getSets().createFilter(slot);
-        int firstRow = fromRow;
-        while (firstRow < rowLimit) {
-            int block = changedAfter < 0
-                    ? firstRow >> BLOCK_SHIFT
-                    : blockHorizons.findLongAbove(firstRow >> BLOCK_SHIFT, endBlock, changedAfter);
-            if (block == endBlock) {
-                return;
-            }
-            firstRow = Math.max(firstRow, block << BLOCK_SHIFT);
-            int page = firstRow >> PackedArray.PAGE_SHIFT;
-            int rowCount = Math.min(rowLimit - 1, firstRow | (PackedArray.PAGE_LENGTH - 1)) + 1 - firstRow;
-            if (sliceSets.isConstantPage(page)
-                    ? filter.test(sliceSets.getInt(firstRow))
-                    : sliceSets.mayContainValue(
-                            page, SetStore.getSingleton(slot), OfficeSets.ALL, BlockHeap.RESERVED_ID_COUNT)) {
-                scanRun(firstRow, rowCount, changedAfter, filter, sets, consumer);
-            }
-            firstRow += rowCount;
-        }
-    }
-
-    /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
-    private void scanRun(
-            int firstRow,
-            int rowCount,
-            long changedAfter,
-            IntPredicate filter,
-            int[] sets,
-            Slices.RowConsumer consumer) {
-        sliceSets.copyInts(firstRow, rowCount, sets);
-        for (int offset = 0; changedAfter >= 0 && offset < rowCount; ) {
-            int end = Math.min(rowCount, ((firstRow + offset) | ((1 << BLOCK_SHIFT) - 1)) - firstRow + 1);
-            if (blockHorizons.getLong((firstRow + offset) >> BLOCK_SHIFT) <= changedAfter) {
-                Arrays.fill(sets, offset, end, OfficeSets.EMPTY);
-            }
-            offset = end;
-        }
-        int lastSet = OfficeSets.EMPTY;
-        int containsSlot = 0;
-        int memberCount = 0;
-        for (int offset = 0; offset < rowCount; offset++) {
-            if (sets[offset] != lastSet) {
-                lastSet = sets[offset];
-                containsSlot = filter.test(lastSet) ? 1 : 0;
-            }
-            sets[memberCount] = firstRow + offset;
-            memberCount += containsSlot;
-        }
-        for (int member = 0; member < memberCount; member++) {
-            consumer.accept(sets[member], index.getAddress(sets[member]));
-        }
+        new SliceScan(this, resources.getSets(), slot, changedAfter, consumer)
+                .scanRows(fromRow, Math.min(toRow, getRowLimit()));
     }
 }

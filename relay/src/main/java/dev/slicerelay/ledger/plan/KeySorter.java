@@ -6,8 +6,8 @@ import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.memory.ParallelTasks;
-import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.RowCursor;
 import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -33,15 +33,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeySorter {
     private static final int GROUPS_PER_RUN = 32;
+    private static final int PREFETCHED_ROW_COUNT = 512;
     private static final int BLOCK_BYTES = 16 * 1024;
     private static final int MAX_READ_ROW_BYTES = 1 << 20;
 
     private final RowImages images;
     private final Table table;
 
+    /** The key's column if that is one long, or else -1. */
+    private final int integerKeyColumn;
+
     KeySorter(Table table, RowImages images) {
         this.images = images;
         this.table = table;
+        int firstColumn = table.keyColumns().getFirst();
+        integerKeyColumn = table.keyColumns().size() == 1
+                        && table.columns().get(firstColumn).kind().isLong()
+                ? firstColumn
+                : -1;
     }
 
     /** Passes the rows of the groups to {@code consumer} in key order. Sorted runs wait in {@code storage}. */
@@ -72,12 +81,7 @@ final class KeySorter {
         }
         UnsortedRows rows =
                 new UnsortedRows(runGroups.stream().mapToInt(RowGroup::rowCount).sum());
-        for (RowGroup group : runGroups) {
-            List<RowGroup.Reference> references = group.readReferences(0);
-            for (int start = 0; start < references.size(); start += Prefetcher.GROUP_SIZE) {
-                rows.addRows(references.subList(start, Math.min(references.size(), start + Prefetcher.GROUP_SIZE)));
-            }
-        }
+        runGroups.forEach(rows::addGroup);
         return new Run(rows, storage);
     }
 
@@ -104,20 +108,36 @@ final class KeySorter {
             keys = new byte[capacity][];
         }
 
-        void addRows(List<RowGroup.Reference> references) {
-            for (int index = 0; index < references.size(); index++) {
-                addresses[rowCount + index] = references.get(index).address();
-                oldAddresses[rowCount + index] = references.get(index).oldAddress();
+        void addGroup(RowGroup group) {
+            int endRow = rowCount + group.rowCount();
+            if (group instanceof ListedGroup listed && listed.hasOnlyAddresses()) {
+                System.arraycopy(listed.readAddresses(group.rowCount()), 0, addresses, rowCount, group.rowCount());
+            } else {
+                int row = rowCount;
+                for (RowGroup.Reference reference : group.readReferences(0)) {
+                    keys[row] = reference.key();
+                    addresses[row] = reference.address();
+                    oldAddresses[row++] = reference.oldAddress();
+                }
             }
-            images.prefetchImages(Arrays.copyOfRange(addresses, rowCount, rowCount + references.size()));
-            for (RowGroup.Reference reference : references) {
-                readSortKey(reference.key(), rowCount++);
+            while (rowCount < endRow) {
+                int end = Math.min(endRow, rowCount + PREFETCHED_ROW_COUNT);
+                images.prefetchImages(Arrays.copyOfRange(addresses, rowCount, end));
+                for (; rowCount < end; rowCount++) {
+                    readSortKey(rowCount);
+                }
             }
         }
 
-        private void readSortKey(byte @Nullable [] key, int row) {
+        private void readSortKey(int row) {
+            byte[] key = keys[row];
+            PackedBlock block = integerKeyColumn < 0 ? null : cursor.findBlock(addresses[row]);
+            if (block != null) {
+                prefixes[row] = SortKeyEncoder.toPrefix(
+                        block.getColumn(integerKeyColumn).getLong(RowCursor.findRank(block, addresses[row])));
+                return;
+            }
             if (key != null) {
-                keys[row] = key;
                 encoder.encodeKey(key);
             } else if (images.getStoredBytes(addresses[row]) <= MAX_READ_ROW_BYTES) {
                 encoder.encodeRow(cursor.readRow(addresses[row]));

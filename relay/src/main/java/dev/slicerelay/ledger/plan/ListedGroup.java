@@ -6,6 +6,7 @@ import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,23 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
         return references;
     }
 
+    /** Returns whether a row is one address. */
+    boolean hasOnlyAddresses() {
+        return !byKey && operation != Operation.UPDATE;
+    }
+
+    /** Returns the first {@code count} rows of a group that {@link #hasOnlyAddresses}. */
+    long[] readAddresses(int count) {
+        ByteReader input = new ByteReader(data.array());
+        long[] addresses = new long[count];
+        long address = RowImages.ABSENT;
+        for (int row = 0; row < count; row++) {
+            address += input.readSigned();
+            addresses[row] = address;
+        }
+        return addresses;
+    }
+
     @Override
     public int getStoredBytes(RowImages images, int rowIndex) {
         if (byKey) {
@@ -52,14 +70,10 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
 
     @Override
     public Optional<Chunk> gatherChunk(Schema schema, RowImages images, int firstRow, int maxBytes) {
-        if (byKey || operation == Operation.UPDATE) {
+        if (!hasOnlyAddresses()) {
             return Optional.empty();
         }
-        ByteReader input = new ByteReader(data.array());
-        long[] addresses = new long[Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT)];
-        for (int row = 0; row < addresses.length; row++) {
-            addresses[row] = (row == 0 ? RowImages.ABSENT : addresses[row - 1]) + input.readSigned();
-        }
+        long[] addresses = readAddresses(Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT));
         return StoredChunkEncoder.encodeChunk(
                 schema.getTable(table),
                 images,

@@ -32,6 +32,11 @@ final class SortKeyEncoder {
                 : Long.compareUnsigned(prefix, otherPrefix);
     }
 
+    /** Returns the prefix of a key that starts with {@code value}. */
+    static long toPrefix(long value) {
+        return value ^ Long.MIN_VALUE;
+    }
+
     void encodeImage(byte[] image) {
         encodeRow(imageReader.wrap(image), true);
     }
@@ -60,7 +65,7 @@ final class SortKeyEncoder {
         for (int position = 0; position < keyColumns.length; position++) {
             int column = hasAllColumns ? keyColumns[position] : position;
             if (row.isLong(column)) {
-                sortKey.putLong(row.getLong(column) ^ Long.MIN_VALUE);
+                sortKey.putLong(toPrefix(row.getLong(column)));
             } else {
                 sortKey.put(row.getArray(), row.getOffset(column), Math.min(MAX_VALUE_BYTES, row.getLength(column)))
                         .put((byte) 0);

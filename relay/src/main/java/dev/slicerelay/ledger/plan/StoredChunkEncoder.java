@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 
 /** Encodes one chunk of inserts or deletes from stored versions. It copies packed rows column by column, and builds no image of them. */
 final class StoredChunkEncoder {
+    private static final int TYPICAL_STRING_BYTES = 24;
+
     private final Table table;
     private final RowImages images;
     private final RowCursor cursor;
@@ -32,7 +34,12 @@ final class StoredChunkEncoder {
         this.images = images;
         this.addresses = addresses;
         cursor = new RowCursor(images, table.columns());
-        columns = new RowColumns.Builder(table.columns(), addresses.length);
+        long stringCount = table.columns().stream()
+                        .filter(column -> !column.kind().isLong())
+                        .count()
+                * addresses.length;
+        columns = new RowColumns.Builder(
+                table.columns(), addresses.length, (int) Math.min(maxBytes, TYPICAL_STRING_BYTES * stringCount));
         remainingBytes = maxBytes;
     }
 
@@ -94,16 +101,12 @@ final class StoredChunkEncoder {
         for (int index = 0; index < table.columns().size(); index++) {
             PackedColumn column = block.getColumn(index);
             if (table.columns().get(index).kind().isLong()) {
-                for (int item = 0; item < count; item++) {
-                    columns.setLong(index, rowCount + item, column.getLong(ranks[item]));
-                }
+                column.copyLongs(ranks, count, columns.getValues(), columns.getValueIndex(index, rowCount));
             } else {
                 gatherByteStrings(column, index, count, count * block.getMaxImageLength() + PackedBlock.PADDING_BYTES);
             }
-            for (int item = 0; column.hasNulls() && item < count; item++) {
-                if (column.isNull(ranks[item])) {
-                    columns.setNull(index, rowCount + item);
-                }
+            for (int item = 0; column.getNulls() != 0 && item < count; item++) {
+                columns.markNull(index, rowCount + item, (column.getNulls() >>> ranks[item]) & 1);
             }
         }
         rowCount += count;

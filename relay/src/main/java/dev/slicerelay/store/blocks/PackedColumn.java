@@ -37,8 +37,9 @@ public final class PackedColumn {
         byteOffset = encoding == BYTES || encoding == SYMBOLS ? input.skip((int) values.get(rowCount - 1)) : 0;
     }
 
-    public boolean hasNulls() {
-        return nulls != 0;
+    /** Returns a bit for the rank of each NULL. */
+    public long getNulls() {
+        return nulls;
     }
 
     public boolean isNull(int rank) {
@@ -47,6 +48,11 @@ public final class PackedColumn {
 
     public long getLong(int rank) {
         return values.get(rank);
+    }
+
+    /** Writes the values of the first {@code count} of {@code ranks} to {@code target}. That of a NULL is undefined. */
+    public void copyLongs(int[] ranks, int count, long[] target, int targetOffset) {
+        values.copyValues(ranks, count, target, targetOffset);
     }
 
     /** Writes a byte string that is not NULL, and returns its end in {@code target}. It may overwrite the 8 bytes after that. */

@@ -55,6 +55,17 @@ final class PackedLongs {
         return dictionary == null ? value : dictionary.getDirectValue((int) value);
     }
 
+    /** Writes the values at the first {@code count} of {@code indexes} to {@code target}, from {@code targetOffset} on. */
+    void copyValues(int[] indexes, int count, long[] target, int targetOffset) {
+        for (int item = 0; item < count; item++) {
+            target[targetOffset + item] = getDirectValue(indexes[item]);
+        }
+        PackedLongs entries = dictionary;
+        for (int item = 0; entries != null && item < count; item++) {
+            target[targetOffset + item] = entries.getDirectValue((int) target[targetOffset + item]);
+        }
+    }
+
     private long getDirectValue(int index) {
         int bit = index * width;
         long code = ((long) LONG_VIEW.get(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask;

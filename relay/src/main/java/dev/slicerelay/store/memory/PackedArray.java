@@ -22,6 +22,8 @@ public final class PackedArray {
 
     static final int SLOPE_SHIFT = 8;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     /** The width of a plain page. */
     private static final int PLAIN = Integer.SIZE;
 
@@ -140,8 +142,19 @@ public final class PackedArray {
         } else {
             ByteBuffer chunk = heap.bytes.getChunk(blockOffset);
             int offset = PagedArray.toChunkOffset(chunk, blockOffset);
-            for (int element = first; element < end; element++) {
-                target[shift + element] = decodeElement(chunk, offset, descriptor, line, element);
+            int width = getWidth(descriptor);
+            int mask = (1 << width) - 1;
+            int maxCode = 0;
+            for (int element = first, bit = first * width; element < end; element++, bit += width) {
+                int code = (int) (chunk.getLong(offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+                maxCode = Math.max(maxCode, code);
+                target[shift + element] = evaluateLine(line, element) + code;
+            }
+            // Exceptions are rare, and their branch would slow the loop above.
+            for (int element = first; maxCode > mask - getExceptionCount(descriptor) && element < end; element++) {
+                if (target[shift + element] - evaluateLine(line, element) > mask - getExceptionCount(descriptor)) {
+                    target[shift + element] = decodeElement(chunk, offset, descriptor, line, element);
+                }
             }
         }
     }
@@ -149,6 +162,26 @@ public final class PackedArray {
     /** Loads the cache line that describes the page of {@code index}, and returns a value that depends on it. */
     int prefetchPage(int index) {
         return (int) getDescriptor(index >> PAGE_SHIFT);
+    }
+
+    /** Loads the code or the plain int of an element, and returns a value that depends on it. */
+    int prefetchElement(int index) {
+        long descriptor = getDescriptor(index >> PAGE_SHIFT);
+        return heap.bytes.getInt(PackedHeap.toOffset(getBlock(descriptor)) / Integer.BYTES
+                + (((index & (PAGE_LENGTH - 1)) * getWidth(descriptor)) >>> 5));
+    }
+
+    /** Loads the codes of {@code pageCount} pages, and returns a value that depends on them. */
+    public int prefetchCodes(int firstPage, int pageCount) {
+        int sum = 0;
+        for (int page = firstPage; page < firstPage + pageCount; page++) {
+            long descriptor = getDescriptor(page);
+            long firstInt = PackedHeap.toOffset(getBlock(descriptor)) / Integer.BYTES;
+            for (int offset = 0; offset < getWidth(descriptor) * PackedHeap.UNIT_BYTES; offset += CACHE_LINE_BYTES) {
+                sum += heap.bytes.getInt(firstInt + offset / Integer.BYTES);
+            }
+        }
+        return sum;
     }
 
     /** Returns true only if all elements of the page are equal. */

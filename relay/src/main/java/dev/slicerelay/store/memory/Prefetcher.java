@@ -9,9 +9,8 @@ public final class Prefetcher {
     /** The largest group. Its cache lines and address translations must stay cached until they are used. */
     public static final int GROUP_SIZE = 128;
 
-    private final int[] ids = new int[GROUP_SIZE];
-    /** The compiler would remove loads whose values are not stored. */
-    private final int[] unusedValues = new int[GROUP_SIZE];
+    /** The last element takes the values of prefetches, because the compiler would remove loads whose values are unused. */
+    private final int[] ids = new int[GROUP_SIZE + 1];
 
     private int idCount;
 
@@ -20,6 +19,11 @@ public final class Prefetcher {
         idCount = end - start;
         System.arraycopy(firstIds, start, ids, 0, idCount);
         return this;
+    }
+
+    /** Ends the chain, and copies its ids to the start of {@code target}. */
+    public void copyIds(int[] target) {
+        System.arraycopy(ids, 0, target, 0, idCount);
     }
 
     /** Replaces each id by its int in {@code array}. */
@@ -42,10 +46,16 @@ public final class Prefetcher {
     }
 
     private Prefetcher followInts(PackedArray array, int bias) {
-        // Decoding branches on the page's descriptor, so its cache misses overlap only in a loop of their own.
+        // Decoding branches on the page's descriptor and on the code, so the cache misses overlap only in loops of
+        // their own.
+        int sum = 0;
         for (int index = 0; index < idCount; index++) {
-            unusedValues[index] = array.prefetchPage(Math.max(0, ids[index]));
+            sum += array.prefetchPage(Math.max(0, ids[index]));
         }
+        for (int index = 0; index < idCount; index++) {
+            sum += array.prefetchElement(Math.max(0, ids[index]));
+        }
+        ids[GROUP_SIZE] = sum;
         for (int index = 0; index < idCount; index++) {
             if (ids[index] >= 0) {
                 ids[index] = array.getInt(ids[index]) + bias;
@@ -54,13 +64,14 @@ public final class Prefetcher {
         return this;
     }
 
-    /** Ends the chain at the record of {@code recordLength} ints that each {@code 1 << shift} consecutive ids share. */
-    public void loadRecords(PagedArray array, int shift, int recordLength) {
+    /** Replaces each id by the int at index {@code field} of the record of {@code recordLength} ints that {@code 1 << shift} ids share. */
+    public Prefetcher followRecords(PagedArray array, int shift, int recordLength, int field) {
         for (int index = 0; index < idCount; index++) {
             if (ids[index] >= 0) {
-                ids[index] = array.getInt((long) recordLength * (ids[index] >> shift));
+                ids[index] = array.getInt((long) recordLength * (ids[index] >> shift) + field);
             }
         }
+        return this;
     }
 
     /**

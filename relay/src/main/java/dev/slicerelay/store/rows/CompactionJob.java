@@ -99,7 +99,7 @@ final class CompactionJob implements Runnable {
                 copyFrames(false);
                 scans.forEach(this::listFrames);
             }
-        } catch (RuntimeException | InternalError e) {
+        } catch (RuntimeException | Error e) {
             failure = e;
         } finally {
             isDone = true;
@@ -118,9 +118,12 @@ final class CompactionJob implements Runnable {
         if (failure instanceof RuntimeException exception) {
             throw exception;
         }
-        if (failure != null) {
+        if (failure instanceof InternalError) {
             // The JVM may report a failed read of a mapping some time after it.
             throw log.recordDamage(new MalformedDataException("compaction cannot read the image log", failure));
+        }
+        if (failure instanceof Error error) {
+            throw error;
         }
     }
 

@@ -97,11 +97,13 @@ public final class ImageLog implements AutoCloseable {
         @Nullable LogSegment[] owners = new LogSegment[addresses.length];
         int[] offsets = new int[addresses.length];
         int frameCount = 0;
+        long previous = RowImages.ABSENT;
         for (long address : addresses) {
-            owners[frameCount] = segments.get(Addresses.getSegmentNumber(address));
-            offsets[frameCount] = Addresses.getFrameOffset(address);
-            if (owners[frameCount] != null && (frameCount == 0 || offsets[frameCount] != offsets[frameCount - 1])) {
-                frameCount++;
+            if (Addresses.getBlockAddress(address) != previous) {
+                previous = Addresses.getBlockAddress(address);
+                owners[frameCount] = segments.get(Addresses.getSegmentNumber(address));
+                offsets[frameCount] = Addresses.getFrameOffset(address);
+                frameCount += owners[frameCount] == null ? 0 : 1;
             }
         }
         try {

@@ -93,11 +93,14 @@ public final class KeyIndex {
 
     /** Ends a chain of ids at their addresses. */
     public void prefetchAddresses(Prefetcher ids) {
-        locations.prefetchGroups(ids);
+        locations.prefetchEntries(ids);
     }
 
-    /** Loads the start of the record of each id that is not {@link #NOT_FOUND}. */
+    /** Loads the start of the record of each id that is not {@link #NOT_FOUND}. They are at most {@link Prefetcher#GROUP_SIZE}. */
     public void prefetchImages(int[] ids) {
+        if (ids.length > 1) {
+            prefetchAddresses(new Prefetcher().startAt(ids, 0, ids.length));
+        }
         long[] addresses = new long[ids.length];
         for (int index = 0; index < ids.length; index++) {
             addresses[index] =

@@ -9,6 +9,7 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.Scalar;
 import java.util.Arrays;
 import java.util.List;
@@ -143,9 +144,8 @@ final class KeyMap {
             integers[index] = key == null ? NOT_INTEGER : parseInteger(key);
         }
         int[] ids = new int[integers.length];
-        for (int index = 0; index < ids.length; index++) {
-            ids[index] = findInRange(integers[index]);
-        }
+        Arrays.setAll(ids, index -> findOffset(integers[index]));
+        new Prefetcher().startAt(ids, 0, ids.length).followLinks(idsByOffset).copyIds(ids);
         if (chains.getIdLimit() > 0) {
             findHashedIds(keys, integers, ids, recordPrefetcher);
         }

@@ -90,9 +90,9 @@ final class RowLocations {
         return (getLong(group, PRESENT_ROWS) & bit) != 0 ? HAS_ROW | IN_BLOCK : 0;
     }
 
-    /** Ends a chain of ids at their groups. */
-    void prefetchGroups(Prefetcher ids) {
-        ids.loadRecords(groups, GROUP_SHIFT, GROUP_INTS);
+    /** Ends a chain of ids at their entries. */
+    void prefetchEntries(Prefetcher ids) {
+        lists.prefetchBlocks(ids.followRecords(groups, GROUP_SHIFT, GROUP_INTS, LIST_INT), 0, 1);
     }
 
     /** Changes an entry. Its address is the same as before, or 0, or in the group's block, or that of a record that counts as live. */

@@ -17,6 +17,9 @@ public interface OfficeSets {
     /** Returns {@link #containsOffice} for one slot, as a faster test for a scan. One thread uses it, until the next batch. */
     IntPredicate createFilter(int slot);
 
+    /** Loads what a test for {@code slot} reads of the first {@code count} sets. Overwrites the element at {@code count}. */
+    void prefetchSlot(int[] sets, int count, int slot);
+
     /** Ends a chain of set ids at the members of those sets. */
     void prefetchSets(Prefetcher sets);
 

@@ -207,6 +207,18 @@ public final class SetStore implements OfficeSets {
     }
 
     @Override
+    public void prefetchSlot(int[] sets, int count, int slot) {
+        int wordIndex = (HEADER_BYTES + (Math.max(0, slot) >>> 6) * Long.BYTES) / Integer.BYTES;
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            int block = Math.max(0, sets[index] - FIRST_STORED_SET);
+            sum += heap.getInt(block, 1) + heap.getInt(block, wordIndex);
+        }
+        // The compiler would remove loads whose values are unused.
+        sets[count] = sum;
+    }
+
+    @Override
     public IntPredicate createFilter(int slot) {
         return new SlotFilter(this, slot);
     }
