@@ -51,6 +51,22 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
         return rootPageNumber;
     }
 
+    /** Receives the records of a b-tree. */
+    public interface RecordConsumer {
+        /** {@code record} is valid only during the call. Only a rowid table has a {@code rowid}. */
+        void acceptRecord(long rowid, RecordReader record) throws IOException;
+    }
+
+    /**
+     * Frees a b-tree that no merge has changed, and whose row the caller must replace in sqlite_schema. Any {@code consumer} gets
+     * its records in key order. Another connection's change of the b-tree is a conflict.
+     */
+    public void dropTree(int rootPageNumber, KeyOrder order, @Nullable RecordConsumer consumer) throws IOException {
+        beginOperation();
+        new TreeDropper(new PayloadStore(pages, order), consumer).dropSubtree(rootPageNumber, 0);
+        endOperation();
+    }
+
     /** Makes every connection read sqlite_schema again after the commit. */
     public void incrementSchemaCookie() {
         pages.incrementSchemaCookie();

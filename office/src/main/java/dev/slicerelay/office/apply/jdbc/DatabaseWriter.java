@@ -80,11 +80,12 @@ final class DatabaseWriter implements AutoCloseable {
         childIndexer = new ChildIndexer(dialect, executor, this::pollExternalWrites, this::runOrInvalidate);
         rowReader = new DeliveredRowReader(dialect);
         selector = new StrategySelector(dialect, thresholds.minMergedRowCount());
-        tableOrders = new TableOrders(dialect, thresholds.minArrivalOrderRowCount(), this::runOrInvalidate, () -> {
-            checkStorage();
-            pollExternalWrites();
-        });
         merger = new PageMerger(dialect, stateTables);
+        tableOrders =
+                new TableOrders(dialect, merger, thresholds.minArrivalOrderRowCount(), this::runOrInvalidate, () -> {
+                    checkStorage();
+                    pollExternalWrites();
+                });
         dialect.getTransactions().beginTransaction();
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
@@ -173,8 +174,8 @@ final class DatabaseWriter implements AutoCloseable {
         }
     }
 
-    void reviseTableOrders() {
-        tableOrders.reviseOrders(local.schema());
+    void reviseTableOrders(boolean isAudited) {
+        tableOrders.reviseOrders(local.schema(), drift.getRowCount(), isAudited);
     }
 
     void storeFreshness(Instant time) throws SQLException {

@@ -228,7 +228,9 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     public void storeFreshness(Instant time) {
         callWriter(current -> {
             current.storeFreshness(time);
-            current.reviseTableOrders();
+            if (current.isUsable()) {
+                current.reviseTableOrders(!comparisons.stream().allMatch(JdbcComparisonSnapshot::isClosed));
+            }
             convertColumns(current);
             return current;
         });

@@ -1,17 +1,29 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
+import dev.slicerelay.office.apply.merge.PageMerger;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sqlite.PageAccess;
 import dev.slicerelay.office.apply.sqlite.TableOrder;
 import dev.slicerelay.protocol.Message;
+import java.io.File;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +32,19 @@ import org.slf4j.LoggerFactory;
 final class TableOrders {
     private static final Logger LOG = LoggerFactory.getLogger(TableOrders.class);
 
+    /** Varied by half either way, so that the offices which one move has enlarged do not convert their tables together. */
+    private static final Duration CHECK_INTERVAL = Duration.ofMinutes(15);
+
     private final Dialect dialect;
+    private final PageMerger merger;
+    private final MachineQueue queue = MachineQueue.forCurrentUser();
     private final TableOrder order;
     private final long minRowCount;
     private final SqlConsumer<SqlAction> guard;
     private final SqlAction pollWrites;
+    private final Map<Long, String> declineReasons = new HashMap<>();
     private long checkedCatalogVersion = -1;
+    private long nextCheckNanos = System.nanoTime();
 
     /**
      * Creates an instance for the write connection {@code dialect}.
@@ -34,7 +53,9 @@ final class TableOrders {
      * @param guard runs an action whose failure makes the connection unusable
      * @param pollWrites looks for other connections' writes and for damage, before and after each change of order
      */
-    TableOrders(Dialect dialect, long minRowCount, SqlConsumer<SqlAction> guard, SqlAction pollWrites) {
+    TableOrders(
+            Dialect dialect, PageMerger merger, long minRowCount, SqlConsumer<SqlAction> guard, SqlAction pollWrites) {
+        this.merger = merger;
         this.guard = guard;
         this.pollWrites = pollWrites;
         this.dialect = dialect;
@@ -51,12 +72,69 @@ final class TableOrders {
                         delivered, chunks, table -> !storedIds.contains(table.id()), minRowCount);
     }
 
-    /** Makes each change of order that is due. It follows a commit, so it does not throw. */
-    void reviseOrders(Schema schema) {
+    /**
+     * Makes each change of order that is due. It follows a commit, so it does not throw.
+     *
+     * @param rowCount the size of the slice
+     * @param isAudited whether a comparison has a snapshot, beside which no table can be converted
+     */
+    void reviseOrders(Schema schema, long rowCount, boolean isAudited) {
         try {
             restoreKeyOrders(schema);
+            if (rowCount >= minRowCount && !isAudited && System.nanoTime() - nextCheckNanos >= 0) {
+                long intervalNanos = CHECK_INTERVAL.toNanos();
+                nextCheckNanos = System.nanoTime()
+                        + intervalNanos / 2
+                        + ThreadLocalRandom.current().nextLong(intervalNanos);
+                convertScatteredTables(schema);
+            }
         } catch (SQLException e) {
-            LOG.warn("Cannot change the storage order of a table, will retry: {}", dialect.describeError(e));
+            reportFailure(e);
+        }
+    }
+
+    private void reportFailure(SQLException error) {
+        LOG.warn("Cannot change the storage order of a table, will retry: {}", dialect.describeError(error));
+    }
+
+    /** Finds the tables that arrival order would suit, as in a file of an earlier release or after they have grown. */
+    private void convertScatteredTables(Schema schema) throws SQLException {
+        PageAccess access = requireNonNull(PageAccess.findAccess(dialect));
+        for (Table table : schema.tables()) {
+            if (access.findUnsupportedReason() != null || !merger.isConnectionUsable()) {
+                return;
+            }
+            long rowCount = order.countScatteredRows(table);
+            if (rowCount > 0 && rowCount >= minRowCount) {
+                queue.runInTurn(
+                        () -> false,
+                        () -> convertTable(table, rowCount, access.getPath().toFile()));
+            }
+        }
+    }
+
+    private void convertTable(Table table, long rowCount, File file) {
+        long startNanos = System.nanoTime();
+        try {
+            // The sorted rows and the new pages exist beside the old ones.
+            Optional<String> reason = file.getUsableSpace() / 3 < file.length()
+                    ? Optional.of("the disk has less free space than three times the size of the database")
+                    : merger.convertTable(table, rowCount, pollWrites);
+            if (reason.isPresent()) {
+                if (!reason.get().equals(declineReasons.put(table.id(), reason.get()))) {
+                    LOG.info("Table {} stays in key order for now: {}", table.getDisplayName(), reason.get());
+                }
+                return;
+            }
+            dialect.getWriteMonitor().recordSchemaCommit();
+            pollWrites.run();
+            LOG.info(
+                    "Rewrote the {} rows of table {} in arrival order in {} ms",
+                    rowCount,
+                    table.getDisplayName(),
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        } catch (SQLException e) {
+            reportFailure(e);
         }
     }
 

@@ -64,6 +64,16 @@ final class PageCommitter {
      * @throws MergeDeclinedException if nothing was committed, and another attempt would not help
      */
     <T> T commitEdit(Preparation<T> preparation, SqlAction pollWrites) throws SQLException {
+        return commitEdit(preparation, pollWrites, true);
+    }
+
+    /** As {@link #commitEdit(Preparation, SqlAction)}, for an edit that can wait. It is declined instead of holding the write lock. */
+    <T> T commitOptionalEdit(Preparation<T> preparation, SqlAction pollWrites) throws SQLException {
+        return commitEdit(preparation, pollWrites, false);
+    }
+
+    private <T> T commitEdit(Preparation<T> preparation, SqlAction pollWrites, boolean mayHoldLock)
+            throws SQLException {
         PageAccess access = Objects.requireNonNull(PageAccess.findAccess(dialect));
         String unsupportedReason = access.findUnsupportedReason();
         if (unsupportedReason != null) {
@@ -74,9 +84,12 @@ final class PageCommitter {
                     new SortSpace(Objects.requireNonNull(access.getPath().getParent()), SORT_MEMORY_BYTES)) {
                 PageEdit<T> edit = runUncommitted(() -> preparation.prepareEdit(space));
                 T result = conflictCount < MAX_CONFLICT_COUNT ? tryCommitShadowed(access, edit, pollWrites) : null;
+                if (result == null && !mayHoldLock) {
+                    throw new MergeDeclinedException("its pages would have to be written under the write lock");
+                }
                 return result != null ? result : commitInPlace(access, edit, pollWrites);
             } catch (ConflictException e) {
-                if (conflictCount == MAX_CONFLICT_COUNT) {
+                if (conflictCount == MAX_CONFLICT_COUNT || !mayHoldLock) {
                     throw createDecline(e);
                 }
                 LOG.info(

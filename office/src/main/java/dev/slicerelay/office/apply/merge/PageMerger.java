@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
@@ -16,6 +17,7 @@ import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,16 +51,37 @@ public final class PageMerger {
     /** No transaction may be open, and none is open afterwards. */
     public MergeOutcome mergeDelivery(MergeRequest request) throws SQLException {
         try {
-            return committer.commitEdit(space -> prepareMerge(request, space), request.pollWrites());
+            return committer.commitEdit(
+                    space -> prepareEdit(version -> prepareMerge(request, version, space)), request.pollWrites());
         } catch (MergeDeclinedException e) {
             return new MergeOutcome.Declined(String.valueOf(e.getMessage()));
         }
     }
 
-    private PreparedMerge prepareMerge(MergeRequest request, SortSpace space) throws IOException, SQLException {
+    /**
+     * Commits a {@link TableConversion} of about {@code rowCount} rows beside other writers, or returns why it has not. No
+     * transaction may be open.
+     */
+    public Optional<String> convertTable(Table table, long rowCount, SqlAction pollWrites) throws SQLException {
+        try {
+            committer.commitOptionalEdit(
+                    space -> prepareEdit(version -> new TableConversion(dialect, table, rowCount, version, space)),
+                    pollWrites);
+            return Optional.empty();
+        } catch (MergeDeclinedException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Prepares an edit for one version of the catalog. */
+    private interface CatalogPreparation<T> {
+        PageEdit<T> prepareEdit(long catalogVersion) throws IOException, SQLException;
+    }
+
+    private <T> PageEdit<T> prepareEdit(CatalogPreparation<T> preparation) throws IOException, SQLException {
         long catalogVersion = dialect.readCatalogVersion();
         try {
-            return prepareMerge(request, catalogVersion, space);
+            return preparation.prepareEdit(catalogVersion);
         } catch (RuntimeException e) {
             // A preparation holds no snapshot, so after concurrent DDL its catalog reads may contradict each other.
             if (e instanceof MergeDeclinedException || dialect.readCatalogVersion() == catalogVersion) {

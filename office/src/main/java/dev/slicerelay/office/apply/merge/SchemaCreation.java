@@ -8,19 +8,14 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.TableName;
-import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
-import dev.slicerelay.sqlitefile.KeyOrder;
-import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The tables and indexes that a first load creates. They must appear in the same commit as their rows, and a merge cannot share
@@ -34,18 +29,10 @@ final class SchemaCreation {
     private final SqlSession session;
     private final List<TableName> existingTables = new ArrayList<>();
 
-    private record SchemaRow(
-            long rowid,
-            String type,
-            String name,
-            String tableName,
-            int rootPage,
-            @Nullable String sql) {}
-
     /** Runs {@code createSchema} in the open transaction, which the caller must roll back. */
     SchemaCreation(Dialect dialect, Schema schema, SqlAction createSchema) throws SQLException {
         session = dialect.getSession();
-        List<SchemaRow> before = readObjects(session);
+        List<SchemaRow> before = SchemaRow.readRows(session);
         for (Table table : schema.tables()) {
             if (session.hasRows("SELECT 1 FROM pragma_table_info(?)", table.getDisplayName())) {
                 existingTables.add(dialect.getTableName(table));
@@ -53,7 +40,7 @@ final class SchemaCreation {
         }
         requireEmptyTables();
         createSchema.run();
-        List<SchemaRow> after = readObjects(session);
+        List<SchemaRow> after = SchemaRow.readRows(session);
         if (after.size() < before.size() || !after.subList(0, before.size()).equals(before)) {
             throw new MergeDeclinedException("the first delivery alters an existing table");
         }
@@ -73,18 +60,6 @@ final class SchemaCreation {
                 throw new MergeDeclinedException(table, "has rows from before the first delivery");
             }
         }
-    }
-
-    private static List<SchemaRow> readObjects(SqlSession session) throws SQLException {
-        return session.queryList(
-                "SELECT rowid, type, name, tbl_name, rootpage, sql FROM sqlite_schema ORDER BY rowid",
-                result -> new SchemaRow(
-                        result.getLong(1),
-                        result.getString(2),
-                        result.getString(3),
-                        result.getString(4),
-                        result.getInt(5),
-                        result.getString(6)));
     }
 
     /** Returns the catalog with the created objects. Their root pages are valid after {@link #createObjects}. */
@@ -121,13 +96,7 @@ final class SchemaCreation {
     }
 
     private void writeSchemaRows(DatabaseEditor editor, SortSpace space) throws IOException {
-        ChangeSorter rows = new ChangeSorter(space, KeyOrder.ROWID);
-        for (SchemaRow object : createdObjects) {
-            int rootPage = catalog.getRootPage(requireNonNull(trees.get(object.name())));
-            RecordReader row = Fields.createRecord(Arrays.<@Nullable Object>asList(
-                    object.type(), object.name(), object.tableName(), rootPage, object.sql()));
-            rows.addRow(object.rowid(), row.getBytes(), row.getOffset(), row.getLength());
-        }
-        editor.mergeChanges(DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, KeyOrder.ROWID, rows.openCursor(), 0, null);
+        SchemaRow.writeRows(
+                createdObjects, name -> catalog.getRootPage(requireNonNull(trees.get(name))), editor, space);
     }
 }

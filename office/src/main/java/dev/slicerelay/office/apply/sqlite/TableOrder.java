@@ -4,6 +4,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -16,10 +17,12 @@ import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.RowStub;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -35,7 +38,16 @@ public final class TableOrder {
     /** Unlike INTEGER, it does not make a key the rowid. A migration that must keep rowids uses INT. */
     private static final String SEPARATE_KEY_TYPE = "BIGINT";
 
+    /** Finds the index of the primary key of a table with a hidden rowid. */
+    private static final String SELECT_KEY_INDEX =
+            "SELECT 1 FROM pragma_index_list(?) i, pragma_index_xinfo(i.name) f WHERE i.origin = 'pk' AND f.cid = -1";
+
+    /** A converted table keeps its keys as rowids, and needs larger ones for further rows. */
+    private static final long MAX_CONVERTED_KEY = Long.MAX_VALUE / 2;
+
     private static final int SAMPLED_CHUNK_INTERVAL = 8;
+    private static final int SAMPLED_WINDOW_COUNT = 8;
+    private static final int SAMPLED_WINDOW_ROW_COUNT = 2048;
     private static final Pattern ROWID_NAME =
             Pattern.compile("(?i)(?<!\\w|without\\s)(rowid|_rowid_|oid|docid)(?!\\w)");
 
@@ -105,6 +117,50 @@ public final class TableOrder {
         String statement =
                 dialect.getSchemaStatements().formatCreateTable(table) + (hasRowidKey(table) ? "" : " WITHOUT ROWID");
         return isScattered && allowsArrivalOrder(table, statement) ? formatArrivalOrder(table, statement) : statement;
+    }
+
+    /** Returns the statement that creates {@code local} in arrival order, if the office created it in key order and may change that. */
+    public Optional<String> findArrivalDefinition(Table table, LocalTable local) throws SQLException {
+        boolean isInKeyOrder = new SqliteTableDefinition(local.definition()).isWithoutRowid()
+                || (hasRowidKey(table)
+                        && local.findColumn(getKeyName(table))
+                                .filter(key -> key.type().equals("INTEGER"))
+                                .isPresent());
+        return local.managed()
+                        && isInKeyOrder
+                        && local.getPrimaryKey().equals(SqlText.getColumnNames(table, table.keyColumns()))
+                        && allowsArrivalOrder(table, local.definition())
+                ? Optional.of(formatArrivalOrder(table, local.definition()))
+                : Optional.empty();
+    }
+
+    /** Returns the row count of {@code table} if it is stored in key order and has scattered keys, and otherwise 0. */
+    public long countScatteredRows(Table table) throws SQLException {
+        TableName name = dialect.getTableName(table);
+        if (session.hasRows(SELECT_KEY_INDEX, name.name())) {
+            return 0;
+        }
+        List<String> key = SqlText.getColumnNames(table, table.keyColumns());
+        String first = SqlText.quoteName(key.getFirst());
+        String selection = "SELECT " + first + " FROM " + name.toSql();
+        String ordering = " ORDER BY " + SqlText.quoteNames(key) + " LIMIT " + SAMPLED_WINDOW_ROW_COUNT;
+        KeyRuns runs = new KeyRuns(table);
+        if (table.columns().get(table.keyColumns().getFirst()).kind() == ValueKind.INTEGER) {
+            long min = session.queryLong("SELECT min(" + first + ") FROM " + name.toSql());
+            long max = session.queryLong("SELECT max(" + first + ") FROM " + name.toSql());
+            if (max > MAX_CONVERTED_KEY) {
+                return 0;
+            }
+            for (int window = 0; window < SAMPLED_WINDOW_COUNT; window++) {
+                long start = (long) (min + ((double) max - min) * window / SAMPLED_WINDOW_COUNT);
+                session.scanRows(
+                        selection + " WHERE " + first + " >= " + start + ordering,
+                        row -> runs.addValue(row.getLong(1)));
+            }
+        } else {
+            session.scanRows(selection + ordering, row -> runs.addValue(Arrays.hashCode(row.getBytes(1))));
+        }
+        return runs.areScattered() ? session.queryLong("SELECT count(*) FROM " + name.toSql()) : 0;
     }
 
     private boolean allowsArrivalOrder(Table table, String statement) throws SQLException {

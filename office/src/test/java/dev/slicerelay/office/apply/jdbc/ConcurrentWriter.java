@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.sqlite.SQLiteErrorCode;
 
 /**
@@ -27,6 +28,18 @@ final class ConcurrentWriter {
 
     static ConcurrentWriter deliverChunks(TestOffice office, List<Message.Chunk> chunks, List<List<String>> batches)
             throws SQLException {
+        return runBeside(
+                office,
+                batches,
+                writer -> office.deliverChunks(chunks, () -> {
+                    writer.attemptCount++;
+                    writer.runBatch();
+                }));
+    }
+
+    /** Runs a batch whenever {@code action} has synced the database file. */
+    static ConcurrentWriter runBeside(TestOffice office, List<List<String>> batches, Consumer<ConcurrentWriter> action)
+            throws SQLException {
         ConcurrentWriter writer = new ConcurrentWriter(office, batches);
         office.executeSql("PRAGMA busy_timeout = 0");
         Path file = Path.of(office.getTarget()).getFileName();
@@ -36,10 +49,7 @@ final class ConcurrentWriter {
             }
         });
         try {
-            office.deliverChunks(chunks, () -> {
-                writer.attemptCount++;
-                writer.runBatch();
-            });
+            action.accept(writer);
         } finally {
             FileOperations.setSyncListener(_ -> {});
             office.executeSql("PRAGMA busy_timeout = 5000");

@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
 class PageMergeDifferentialTest {
     private static final int DELIVERY_COUNT = 10;
+    private static final Instant FRESHNESS = Instant.parse("2027-01-01T00:00:00Z");
+
+    /** Omits what a conversion to arrival order changes: the type of a key, its index, WITHOUT ROWID and white space. */
+    private static final String SELECT_UNORDERED_SCHEMA = """
+            SELECT type, name, tbl_name,
+                replace(replace(replace(replace(sql, char(10), ''), ' ', ''), 'WITHOUTROWID', ''), 'BIGINT', 'INTEGER')
+            FROM sqlite_schema WHERE name NOT GLOB 'sqlite_autoindex_t[0-9]_1'""";
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("slicerelay.mergeSeeds", 16));
@@ -73,6 +81,7 @@ class PageMergeDifferentialTest {
             merged.setSchema(slice.getSchema());
             reference.setSchema(slice.getSchema());
             boolean isRestricted = false;
+            boolean isConverted = false;
             for (int delivery = 0; delivery < DELIVERY_COUNT; delivery++) {
                 List<Message.Chunk> chunks = new ArrayList<>();
                 do {
@@ -87,14 +96,9 @@ class PageMergeDifferentialTest {
                 reference.deliverChunks(chunks);
 
                 if (!isRestricted) {
-                    assertThat(merged.findMergeWarning())
-                            .as("delivery %d", delivery)
-                            .isEmpty();
-                    assertThat(writer.getAttemptCount())
-                            .as("delivery %d", delivery)
-                            .isOne();
+                    assertMergedAtOnce(merged, writer, delivery);
                 }
-                assertSameContent(merged, reference, delivery);
+                assertSameContent(merged, reference, delivery, isConverted);
 
                 List<String> statements = new ArrayList<>();
                 for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
@@ -106,12 +110,29 @@ class PageMergeDifferentialTest {
                 }
                 merged.executeSql(statements.toArray(String[]::new));
                 reference.executeSql(statements.toArray(String[]::new));
+                if (seed % 8 < 2 && delivery == DELIVERY_COUNT / 2) {
+                    isConverted = true;
+                    convertTables(merged, reference);
+                    assertSameContent(merged, reference, delivery, isConverted);
+                }
                 if (random.nextInt(10) == 0) {
                     merged.restartOffice();
                     reference.restartOffice();
                 }
             }
         }
+    }
+
+    private static void assertMergedAtOnce(TestOffice merged, ConcurrentWriter writer, int delivery) {
+        assertThat(merged.findMergeWarning()).as("delivery %d", delivery).isEmpty();
+        assertThat(writer.getAttemptCount()).as("delivery %d", delivery).isOne();
+    }
+
+    /** Gives only the tables of {@code merged} arrival order. */
+    private static void convertTables(TestOffice merged, TestOffice reference) {
+        merged.restartOffice(new SizeThresholds(0, 0));
+        merged.getDatabase().storeFreshness(FRESHNESS);
+        reference.getDatabase().storeFreshness(FRESHNESS);
     }
 
     private static TestOffice openOffice(Path file, List<String> initialStatements, SizeThresholds thresholds)
@@ -121,7 +142,8 @@ class PageMergeDifferentialTest {
         return new TestOffice(TestOffice.Engine.SQLITE, file.toString(), thresholds);
     }
 
-    private static void assertSameContent(TestOffice merged, TestOffice reference, int delivery) throws SQLException {
+    private static void assertSameContent(TestOffice merged, TestOffice reference, int delivery, boolean isConverted)
+            throws SQLException {
         assertThat(merged.queryRows("PRAGMA integrity_check"))
                 .as("delivery %d", delivery)
                 .containsExactly("ok");
@@ -130,7 +152,7 @@ class PageMergeDifferentialTest {
                 FROM sqlite_schema t, pragma_table_info(t.name) c
                 WHERE t.type = 'table' AND (t.name, c.name) <> ('_slicerelay_exception', 'id')
                 GROUP BY t.name"""));
-        queries.add("SELECT type, name, tbl_name, sql FROM sqlite_schema");
+        queries.add(isConverted ? SELECT_UNORDERED_SCHEMA : "SELECT type, name, tbl_name, sql FROM sqlite_schema");
         for (String query : queries) {
             List<String> actual = merged.queryRows(query);
             List<String> expected = reference.queryRows(query);

@@ -54,7 +54,7 @@ final class TestOffice implements AutoCloseable {
 
     private final Engine engine;
     private final String target;
-    private final SizeThresholds thresholds;
+    private SizeThresholds thresholds;
     private final Connection application;
     private OfficeDatabase database;
     private long expectedRowCount;
@@ -111,6 +111,11 @@ final class TestOffice implements AutoCloseable {
     void setKeyComparison(int previousColumnId, int columnId, boolean isCopy) {
         database.setKeyComparisons(
                 new KeyComparisons(List.of(new KeyComparisons.Entry(1, previousColumnId, columnId, isCopy))));
+    }
+
+    void restartOffice(SizeThresholds newThresholds) {
+        thresholds = newThresholds;
+        restartOffice();
     }
 
     void restartOffice() {
