@@ -20,8 +20,7 @@ import picocli.CommandLine.Option;
         name = "accept-history",
         description = {
             "Resume delivery after the source was restored from a backup or a dump.",
-            "Every office becomes equal to the source's present content, and loses the changes that the source lost.",
-            "Relays restore the tokens and certificates that it lost."
+            "Every office becomes equal to the source's present content, and loses the changes that the source lost."
         },
         footer = "  slicerelay accept-history --source postgresql://owner@db.example/shop")
 final class AcceptHistoryCommand extends SourceCommand {
@@ -44,7 +43,7 @@ final class AcceptHistoryCommand extends SourceCommand {
     private List<String> officeIds = new ArrayList<>();
 
     @Override
-    int runCommand(Source source) throws SQLException, InterruptedException {
+    int runCommand(Source source) throws SQLException {
         if (dryRun ? newInstallation : !officeIds.isEmpty()) {
             throw new ConfigurationException("--office needs --dry-run, and --new-installation excludes it");
         }
@@ -60,7 +59,7 @@ final class AcceptHistoryCommand extends SourceCommand {
         return report.hasComparedOffices() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    private int acceptHistory(Source source) throws SQLException, InterruptedException {
+    private int acceptHistory(Source source) throws SQLException {
         source.requireOnePrimary();
         SecurityStore security = new SecurityStore(source);
         try (Progress _ = startProgress("Accepting the history")) {
@@ -72,7 +71,6 @@ final class AcceptHistoryCommand extends SourceCommand {
                 StatePublisher.clearState(source);
             }
             new Installer(source).acceptHistory();
-            security.restoreCredentials();
         }
         printResult(
                 Map.of("accepted", true),

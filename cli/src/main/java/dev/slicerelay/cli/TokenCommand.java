@@ -5,7 +5,6 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Token;
-import dev.slicerelay.rules.RenumberedOfficesException;
 import dev.slicerelay.security.SecuritySettings;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
@@ -32,12 +31,13 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "token",
-        description = "Create, list, rotate, reinstate and revoke the credentials of offices.",
+        description = "Create, list, rotate, reinstate, suspend and revoke the credentials of offices.",
         subcommands = {
             TokenCommand.Create.class,
             TokenCommand.ListTokens.class,
             TokenCommand.Rotate.class,
             TokenCommand.Reinstate.class,
+            TokenCommand.Suspend.class,
             TokenCommand.Revoke.class
         },
         footer = "  slicerelay token create --office 7 > 7.token")
@@ -153,7 +153,15 @@ final class TokenCommand {
                 boolean rotationPending,
                 @Nullable String lastConnectedAt,
                 boolean officeExists,
-                boolean suspended) {}
+                boolean suspended,
+                boolean paused) {
+            String describeState() {
+                if (suspended) {
+                    return "suspended";
+                }
+                return paused ? "paused" : "active";
+            }
+        }
 
         private static String formatTime(Instant time) {
             return time.truncatedTo(ChronoUnit.SECONDS).toString();
@@ -171,7 +179,8 @@ final class TokenCommand {
                                     token.rotationPending(),
                                     token.lastConnectedAt() == null ? null : formatTime(token.lastConnectedAt()),
                                     token.officeExists(),
-                                    token.suspended()))
+                                    token.suspended(),
+                                    token.paused()))
                             .toList();
             TextTable table =
                     new TextTable("ID", "OFFICE", "CREATED", "LAST CONNECTED", "OFFICE ROW", "STATE", "ROTATION");
@@ -181,7 +190,7 @@ final class TokenCommand {
                     token.createdAt(),
                     Objects.requireNonNullElse(token.lastConnectedAt(), "-"),
                     token.officeExists() ? "exists" : "absent",
-                    token.suspended() ? "suspended" : "active",
+                    token.describeState(),
                     token.rotationPending() ? "pending" : ""));
             printResult(tokens, tokens.isEmpty() ? "There are no tokens." : table.toString());
             return ExitCode.OK;
@@ -217,8 +226,8 @@ final class TokenCommand {
     @Command(
             name = "reinstate",
             description = {
-                "Let suspended tokens receive their office's rows again.",
-                "A token is suspended once its office's row has been absent for a day, or replaced by another."
+                "Declare that an office's row is the same branch, so that its tokens receive rows again.",
+                "A token is paused when a different row replaces its office's, and suspended when that has been absent for a day."
             },
             footer = "  slicerelay token reinstate --office 7")
     static final class Reinstate extends SourceCommand {
@@ -227,25 +236,40 @@ final class TokenCommand {
 
         @Override
         int runCommand(Source source) throws SQLException {
+            Installation.requireInstalled(source);
             TokenStore store = new TokenStore(source);
             int tokenCount = selection.officeId == null
-                    ? reinstateAllTokens(source, store)
+                    ? store.reinstateAllTokens()
                     : store.reinstateOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
             printResult(
                     Map.of("tokenCount", tokenCount),
                     tokenCount > 0
                             ? "Reinstated " + Formats.formatCount(tokenCount, "token") + "."
-                            : "No suspended token matches; 'slicerelay token list' shows their states.");
+                            : "No paused or suspended token of an office with a row matches; 'slicerelay token list' shows their states.");
             return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
         }
+    }
 
-        private static int reinstateAllTokens(Source source, TokenStore store) throws SQLException {
-            try {
-                return store.reinstateAllTokens(
-                        Installation.readDefinition(source).getOfficesTable());
-            } catch (RenumberedOfficesException e) {
-                return store.reinstateOfficeTokens(e.getOfficeIds().toArray(String[]::new));
-            }
+    @Command(
+            name = "suspend",
+            description = {
+                "Declare that a different branch has an office's id, so that its paused tokens empty the earlier office.",
+                "Tokens that were created for the new branch continue."
+            },
+            footer = "  slicerelay token suspend --office 7")
+    static final class Suspend extends SourceCommand {
+        @Option(names = "--office", required = true, paramLabel = "ID", description = "The office id.")
+        private String officeId;
+
+        @Override
+        int runCommand(Source source) throws SQLException {
+            int tokenCount = new TokenStore(source).suspendOfficeTokens(OfficeIds.resolveId(source, officeId));
+            printResult(
+                    Map.of("tokenCount", tokenCount),
+                    tokenCount > 0
+                            ? "Suspended " + Formats.formatCount(tokenCount, "token") + "."
+                            : "No paused token matches; 'slicerelay token list' shows their states.");
+            return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
         }
     }
 
@@ -274,9 +298,6 @@ final class TokenCommand {
         int runCommand(Source source) throws SQLException {
             Installation.requireInstalled(source);
             TokenStore store = new TokenStore(source);
-            if (selection.officeId != null && new SecurityStore(source).isRestorePending()) {
-                return revokeLostTokens(source, selection.officeId);
-            }
             int tokenCount = selection.officeId == null
                     ? store.revokeToken(selection.tokenId)
                     : store.revokeOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
@@ -286,22 +307,6 @@ final class TokenCommand {
                             ? "Revoked " + Formats.formatCount(tokenCount, "token") + "."
                             : "No token matches; 'slicerelay token list' shows the valid ones.");
             return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
-        }
-
-        /** Relays know tokens that a restore has taken from the source, which may have lost the office's row too. */
-        private int revokeLostTokens(Source source, String typedId) throws SQLException {
-            String officeId;
-            try {
-                officeId = OfficeIds.resolveId(source, typedId);
-            } catch (ConfigurationException _) {
-                officeId = typedId;
-            }
-            int tokenCount = new TokenStore(source).revokeOfficeTokens(officeId);
-            printResult(
-                    Map.of("tokenCount", tokenCount),
-                    "Revoked " + Formats.formatCount(tokenCount, "token") + ", and any token of office '" + officeId
-                            + "' that the source has lost.");
-            return ExitCode.OK;
         }
     }
 }

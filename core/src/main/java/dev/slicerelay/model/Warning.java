@@ -19,7 +19,6 @@ public record Warning(Kind kind, String text) {
         JOURNAL_PINNED,
         NUMERIC_BLOB,
         TOKENS_SUSPENDED,
-        CREDENTIALS_LOST,
         OFFICE_WAL_LARGE,
         FOREIGN_KEY_UNMET,
         OFFICE_NEEDS_UPGRADE,

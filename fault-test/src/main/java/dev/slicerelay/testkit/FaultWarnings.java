@@ -27,7 +27,7 @@ public final class FaultWarnings {
     public static final String FOREIGN_HISTORY = "rejected the session \\(FOREIGN_HISTORY\\)";
 
     public static final String DAMAGED_RELAY_DISK =
-            "The checkpoint in \\S+ is unusable|Cannot read log segment|Cannot read the saved (credentials|pauses|rules)|fails its checksum";
+            "The checkpoint in \\S+ is unusable|Cannot read log segment|fails its checksum";
 
     private FaultWarnings() {}
 }

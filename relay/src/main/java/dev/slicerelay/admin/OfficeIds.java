@@ -1,6 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.Installation;
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;
@@ -26,7 +27,9 @@ public final class OfficeIds {
         try (Connection connection = source.getConnection()) {
             knownIds = Set.copyOf(Sql.queryRows(
                     connection,
-                    "SELECT office_id FROM slicerelay.credential UNION SELECT office_id FROM slicerelay.office_state",
+                    ControlLog.open(connection)
+                            .expandQuery(
+                                    "SELECT office_id FROM {entries} entry WHERE kind = 'token' UNION SELECT office_id FROM slicerelay.office_state"),
                     row -> row.getString(1)));
         }
         if (knownIds.containsAll(officeIds)) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -21,8 +22,7 @@ final class PublishedState {
     /**
      * An office that has a token or has connected.
      *
-     * @param hasToken also true if a relay has accepted a token that the source has lost
-     * @param suspended whether all of its tokens are
+     * @param suspended whether all of its tokens are suspended or paused
      * @param duplicated whether several processes use the office's id
      * @param connectedMicros orders the office's sessions
      * @param ageMillis the time since a relay last had a session with the office
@@ -77,26 +77,30 @@ final class PublishedState {
     }
 
     static List<OfficeRow> readOffices(Connection connection) throws SQLException {
-        return Sql.queryRows(connection, READ_OFFICES, PublishedState::mapOffice, null, null);
+        return Sql.queryRows(
+                connection,
+                ControlLog.open(connection).expandQuery(READ_OFFICES),
+                PublishedState::mapOffice,
+                null,
+                null);
     }
 
     static List<OfficeRow> readOffices(Connection connection, Set<String> officeIds) throws SQLException {
         String[] ids = officeIds.toArray(String[]::new);
-        return Sql.queryRows(connection, READ_OFFICES, PublishedState::mapOffice, ids, ids);
+        return Sql.queryRows(
+                connection, ControlLog.open(connection).expandQuery(READ_OFFICES), PublishedState::mapOffice, ids, ids);
     }
 
     private static OfficeRow mapOffice(ResultSet row) throws SQLException {
         String json = row.getString("report");
         SessionReport report = json == null ? SessionReport.NONE : Json.parseValue(json, SessionReport.class);
-        // Any other report may be from the backup, and so of a token that was revoked before it.
-        boolean followsRestore = row.getBoolean("connected") || report.phase() == SessionStatus.Phase.FOREIGN_HISTORY;
         return new OfficeRow(
                 row.getString("office_id"),
                 row.getString("relay"),
                 report,
                 row.getBoolean("connected"),
                 row.getBoolean("interrupted"),
-                row.getBoolean("has_token") || (followsRestore && row.getBoolean("may_have_lost_token")),
+                row.getBoolean("has_token"),
                 row.getBoolean("is_suspended"),
                 row.getLong("established_count") > 1 || report.processes().hasRecentConflict(row.getLong("now_micros")),
                 row.getLong("connected_micros"),

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
@@ -7,6 +8,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -130,9 +132,9 @@ public final class CatalogRecorder {
                 tableIds,
                 compilations.listVacantNames());
         compilationListener.accept(new CompiledCatalog(watched.checksum, compilations.getDefinitions()));
-        Sql.executeUpdate(
-                snapshot,
-                APPEND_STATE,
+        OfficeTracker.Write officeStep = OfficeTracker.prepareCatalogStep(
+                snapshot, compilations.getTarget().bindings());
+        List<@Nullable Object> parameters = new ArrayList<>(Arrays.<@Nullable Object>asList(
                 watched.relations,
                 watched.types,
                 watched.checksum,
@@ -141,7 +143,9 @@ public final class CatalogRecorder {
                 compilations.getTarget().bindings(),
                 compilations.activeRules(),
                 compilations.active().bindings(),
-                pending == null ? null : pending.definition().id());
+                pending == null ? null : pending.definition().id()));
+        parameters.addAll(officeStep.parameters());
+        Sql.executeUpdate(snapshot, String.join(";\n", APPEND_STATE, officeStep.sql(), "COMMIT"), parameters.toArray());
         snapshot.setAutoCommit(true);
         unreachedTableListener.accept(unreachedTables);
         triggers.normalizeTriggers();

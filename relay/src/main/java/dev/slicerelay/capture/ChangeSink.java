@@ -75,11 +75,6 @@ public interface ChangeSink extends RowSink {
     /** Returns once no session has a grant that the source has ended before the call. */
     default void refreshAccess() throws SQLException {}
 
-    /** Returns whether the sink may serve tokens that the source has lost, and therefore cannot suspend. */
-    default boolean hasLostTokens() {
-        return false;
-    }
-
     /** States why the feed cannot advance and what an operator must do. It holds until {@link #confirmCurrent}. */
     void reportBlocked(String reason);
 

@@ -2,6 +2,7 @@ package dev.slicerelay.capture;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.slicerelay.model.Position;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,20 +14,16 @@ import java.util.Set;
  * @param allPaused applies to the offices without an entry in {@code offices}
  * @param maxRemovalPercents the {@code max_removal_percent} of each table that has one, by table id
  * @param droppedKeyParentIds the parent tables of the foreign keys that the active definition follows and the source has dropped
- * @param unvalidatedTableNames the unqualified names of the tables with a {@code NOT VALID} foreign key, if any table has a limit
- * @param commands those that have led to the pauses
  */
+// Release 0.3.0 stores these properties.
+@JsonIgnoreProperties({"commands", "unvalidatedTableNames"})
 public record DeliveryPolicy(
         boolean allPaused,
         Map<String, OfficePause> offices,
         Map<Long, Double> maxRemovalPercents,
-        Set<Long> droppedKeyParentIds,
-        Set<String> unvalidatedTableNames,
-        PauseCommands commands) {
-    public static final DeliveryPolicy UNRESTRICTED =
-            new DeliveryPolicy(false, Map.of(), Map.of(), Set.of(), Set.of(), PauseCommands.NONE);
-    public static final DeliveryPolicy ALL_PAUSED =
-            new DeliveryPolicy(true, Map.of(), Map.of(), Set.of(), Set.of(), PauseCommands.NONE);
+        Set<Long> droppedKeyParentIds) {
+    public static final DeliveryPolicy UNRESTRICTED = new DeliveryPolicy(false, Map.of(), Map.of(), Set.of());
+    public static final DeliveryPolicy ALL_PAUSED = new DeliveryPolicy(true, Map.of(), Map.of(), Set.of());
 
     /** The {@link OfficePause#exemptHorizon} of an office that no removal has paused. */
     static final long NO_HORIZON = -1;
@@ -34,8 +31,6 @@ public record DeliveryPolicy(
     public DeliveryPolicy {
         // Absent from the states of source schema 4.
         droppedKeyParentIds = requireNonNullElse(droppedKeyParentIds, Set.of());
-        unvalidatedTableNames = requireNonNullElse(unvalidatedTableNames, Set.of());
-        commands = requireNonNullElse(commands, PauseCommands.NONE);
     }
 
     /**
@@ -76,6 +71,11 @@ public record DeliveryPolicy(
         }
     }
 
+    /** Returns a policy without removal limits. */
+    public static DeliveryPolicy fromPauses(boolean allPaused, Map<String, OfficePause> offices) {
+        return new DeliveryPolicy(allPaused, Map.copyOf(offices), Map.of(), Set.of());
+    }
+
     /** Returns this policy, with the offices that {@code other} pauses paused too. */
     public DeliveryPolicy withPausesOf(DeliveryPolicy other) {
         Map<String, OfficePause> pauses = new HashMap<>(offices);
@@ -83,16 +83,11 @@ public record DeliveryPolicy(
         pauses.replaceAll(
                 (officeId, _) -> other.getPause(officeId).paused() ? other.getPause(officeId) : getPause(officeId));
         return new DeliveryPolicy(
-                allPaused || other.allPaused,
-                Map.copyOf(pauses),
-                maxRemovalPercents,
-                droppedKeyParentIds,
-                unvalidatedTableNames,
-                commands);
+                allPaused || other.allPaused, Map.copyOf(pauses), maxRemovalPercents, droppedKeyParentIds);
     }
 
     DeliveryPolicy withDroppedKeyParentIds(Set<Long> tableIds) {
-        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds, unvalidatedTableNames, commands);
+        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds);
     }
 
     public OfficePause getPause(String officeId) {

@@ -175,6 +175,11 @@ public final class Installation {
                                 "slicerelay is not installed in this database; run: slicerelay init --source URL --rules FILE"));
     }
 
+    /** Returns the installed rules file as it is stored. */
+    public static String readRulesText(Connection connection) throws SQLException {
+        return readRules(connection).text();
+    }
+
     public static boolean hasNewOrigin(Connection connection) throws SQLException {
         return Sql.queryFirstRow(
                         connection, Sql.getResource(Installation.class, "has-new-origin.sql"), row -> row.getBoolean(1))

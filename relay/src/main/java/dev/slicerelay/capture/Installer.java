@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
@@ -8,6 +9,7 @@ import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.rules.RulesRewriter;
 import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -42,13 +44,19 @@ public final class Installer {
             Publications.requireUnpublished(connection);
             impactCheck.accept(RulesImpact.readImpact(connection, compilation));
             // A restored dump of an older schema is migrated too, because accept-history needs the current one.
+            if (SourceSchema.readVersion(connection) == SourceFormat.V6.getVersion()
+                    && Installation.findRules(connection).isPresent()
+                    && !Installation.hasNewOrigin(connection)) {
+                // The raise keeps the identities of format 6, which must then be current.
+                OfficeTracking.tryTrackPresent(source);
+            }
             SourceSchema.migrateSchema(connection, LOCK_RETRY_TIMEOUT);
             // The dry run of accept-history cannot compile bindings of version 1.
             if (Installation.hasNewOrigin(connection)
                     && Installation.findBindings(connection)
                             .filter(Compilation::lacksApprovedTables)
                             .isPresent()) {
-                storeRules(connection, compiled);
+                storeRules(connection, compiled, false);
             }
             Installation.requireSameOrigin(connection);
             createRestoreMarker(connection);
@@ -59,12 +67,13 @@ public final class Installer {
             SourceSchema.transferSchema(connection, tableIds, LOCK_RETRY_TIMEOUT);
             SourceSchema.retireSharedFunctions(connection, tableIds, LOCK_RETRY_TIMEOUT);
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
-            storeRules(connection, compiled);
+            boolean replacesRestoredRules = Sql.queryOneRow(
+                    connection, Sql.getResource(Installer.class, "has-lost-rules.sql"), row -> row.getBoolean(1));
+            storeRules(connection, compiled, replacesRestoredRules);
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             if (Activation.activateWithoutRelays(connection)) {
                 CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             }
-            Sql.executeScript(connection, Sql.getResource(Installer.class, "record-closed-offices.sql"));
             SourceSchema.disableRetiredFunctions(connection, LOCK_RETRY_TIMEOUT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, readNeededTableIds()));
             triggers.normalizeTriggers();
@@ -97,13 +106,18 @@ public final class Installer {
         }
     }
 
-    private static void storeRules(Connection connection, CompiledRules compiled) throws SQLException {
+    /** With {@code isImmediate}, the rules are never pending, because the active ones must not deliver meanwhile. */
+    private static void storeRules(Connection connection, CompiledRules compiled, boolean isImmediate)
+            throws SQLException {
         Sql.executeUpdate(
                 connection,
-                Sql.getResource(Installer.class, "store-rules.sql"),
+                Sql.getResource(Installer.class, "store-rules.sql") + ";\n"
+                        + ControlLog.open(connection)
+                                .formatAppend(Sql.getResource(Installer.class, "record-rules.sql")),
                 compiled.text(),
                 compiled.compilation().bindings(),
-                compiled.compilation().definition().id());
+                compiled.compilation().definition().id(),
+                isImmediate);
     }
 
     private static void createRestoreMarker(Connection connection) throws SQLException {

@@ -1,7 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.capture.DeliveryPolicy.OfficePause;
-import dev.slicerelay.capture.PauseCommands.Command;
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.RemovalLimit;
@@ -9,8 +9,9 @@ import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,55 +46,24 @@ public final class PauseStore {
                                 Set.of((Long[]) row.getArray(8).getArray()),
                                 row.getString(4)),
                         row.getString(5)));
-        Map<Long, Double> limits = RemovalLimit.readPercents(rows.getFirst().bindings());
         return new DeliveryPolicy(
                 rows.getFirst().pause().paused(),
                 rows.stream().skip(1).collect(Collectors.toUnmodifiableMap(PolicyRow::officeId, PolicyRow::pause)),
-                limits,
-                Set.of(),
-                limits.isEmpty()
-                        ? Set.of()
-                        : Set.copyOf(Sql.queryRows(
-                                connection,
-                                Sql.getResource(PauseStore.class, "read-unvalidated-tables.sql"),
-                                row -> row.getString(1))),
-                readCommands(connection));
+                RemovalLimit.readPercents(rows.getFirst().bindings()),
+                Set.of());
     }
 
-    /** Returns {@link PauseCommands#NONE} while a restore has yet to load the installation's row. */
-    static PauseCommands readCommands(Connection connection) throws SQLException {
-        record CommandRow(String scope, Command command) {}
-        List<CommandRow> rows = Sql.queryRows(
-                connection,
-                Sql.getResource(PauseStore.class, "read-pause-commands.sql"),
-                row -> new CommandRow(
-                        row.getString(1), new Command(row.getString(2), row.getBoolean(3), row.getLong(4))));
-        return rows.isEmpty()
-                ? PauseCommands.NONE
-                : new PauseCommands(
-                        rows.getFirst().scope(),
-                        rows.stream()
-                                .map(CommandRow::command)
-                                .filter(command -> command.revision() != 0)
-                                .collect(Collectors.toUnmodifiableSet()));
-    }
-
-    /** Repeats {@code pause} for the offices that no later command has covered. */
-    static void restorePause(Connection connection, Command pause) throws SQLException {
-        changePolicy(connection, "restore-pause.sql", new String[] {pause.officeId()}, pause.revision());
-    }
-
-    /** Makes relays forget the pauses that they have seen, because the source has become another installation. */
+    /** Makes relays ignore the pauses and rules that release 0.3.0 has saved, because the source has become another installation. */
     public static void replaceScope(Source source) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            changePolicy(connection, "replace-pause-scope.sql");
+            changePolicy(connection, "replace-pause-scope.sql", List.of());
         }
     }
 
     public static void setPaused(Source source, List<String> officeIds, boolean paused) throws SQLException {
         try (Connection connection = source.getConnection()) {
             String[] ids = officeIds.toArray(String[]::new);
-            changePolicy(connection, "pause-offices.sql", paused, ids, paused, ids);
+            changePolicy(connection, "pause-offices.sql", officeIds, paused, ids);
         }
         appendResumeHorizon(source);
     }
@@ -101,7 +71,7 @@ public final class PauseStore {
     /** Pauses or resumes every office, including those that are created later. */
     public static void setAllPaused(Source source, boolean paused) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            changePolicy(connection, "pause-all-offices.sql", paused, paused);
+            changePolicy(connection, "pause-all-offices.sql", Collections.singletonList(null), paused, paused);
         }
         appendResumeHorizon(source);
     }
@@ -120,7 +90,7 @@ public final class PauseStore {
             // Capture is blocked, so no horizon separates the permitted removals from later ones. They pause the office
             // again.
             try (Connection connection = source.getConnection()) {
-                changePolicy(connection, "withdraw-removal-permits.sql");
+                changePolicy(connection, "withdraw-removal-permits.sql", List.of());
             }
         }
     }
@@ -132,6 +102,7 @@ public final class PauseStore {
         changePolicy(
                 connection,
                 "pause-for-removal.sql",
+                List.of(officeId),
                 officeId,
                 position.epoch(),
                 position.horizon(),
@@ -139,12 +110,21 @@ public final class PauseStore {
                 targetHorizon);
     }
 
-    /** The statements form one transaction, and the first one serializes the callers. */
-    private static void changePolicy(Connection connection, String resource, Object... parameters) throws SQLException {
+    /**
+     * Runs {@code resource}, and appends the resulting pauses of {@code officeIds}, in which null stands for all offices, to the control log.
+     * The statements form one transaction, and the first one serializes the callers.
+     */
+    private static void changePolicy(
+            Connection connection, String resource, List<? extends @Nullable String> officeIds, Object... parameters)
+            throws SQLException {
+        Object[] allParameters = Arrays.copyOf(parameters, parameters.length + 1);
+        allParameters[parameters.length] = officeIds.toArray(String[]::new);
         Sql.executeUpdate(
                 connection,
                 Sql.getResource(PauseStore.class, "advance-pause-revision.sql")
-                        + Sql.getResource(PauseStore.class, resource),
-                parameters);
+                        + Sql.getResource(PauseStore.class, resource) + ";\n"
+                        + ControlLog.open(connection)
+                                .formatAppend(Sql.getResource(PauseStore.class, "record-pauses.sql")),
+                allParameters);
     }
 }

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.source.Sql;
@@ -80,7 +81,7 @@ final class RestoreSession {
             requireAccepted(snapshot);
         }
         if (hasRestoredTables(snapshot, target, activeBindings)
-                && Sql.queryLong(snapshot, "SELECT count(to_regclass('slicerelay.credential'))") > 0) {
+                && ControlLog.open(snapshot).isFormat6()) {
             Sql.executeUpdate(snapshot, getStatement("suspend-restored-offices.sql"), target.bindings());
         }
     }

@@ -31,8 +31,7 @@ final class SourceSchema {
             "create-trigger-change-functions.sql",
             "create-horizon-functions.sql",
             "create-copy-functions.sql",
-            "create-office-tracking.sql",
-            "create-office-record-functions.sql");
+            "create-control-functions.sql");
 
     private SourceSchema() {}
 

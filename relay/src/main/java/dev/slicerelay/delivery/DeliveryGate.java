@@ -25,12 +25,8 @@ final class DeliveryGate {
         return isPausedBy(state) || state.isHeadWithheld();
     }
 
-    /** A session whose row was replaced could only empty its office, which exceeds any limit. */
     private boolean isPausedBy(PolicyState state) {
-        return removalRefused
-                || state.policy().getPause(officeId).paused()
-                || (grant.isRowReplaced()
-                        && !state.policy().maxRemovalPercents().isEmpty());
+        return removalRefused || state.policy().getPause(officeId).paused() || grant.scope() == Grant.Scope.PAUSED;
     }
 
     /** Returns false during a pause, or if {@code transfer} may have a change that was undone during one. A catch-up would not cancel a delete. */

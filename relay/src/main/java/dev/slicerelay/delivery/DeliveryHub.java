@@ -152,6 +152,7 @@ public final class DeliveryHub implements SessionAcceptor {
         CompletableFuture<ComparisonSession> request = comparisonRequests.get(hello.officeId());
         if (request != null
                 && grant.scope() != Grant.Scope.SUSPENDED
+                && !grant.isSuperseded()
                 && hello.availability() == Message.Hello.Availability.AVAILABLE
                 && request.complete(new ComparisonSession(link, hello, runtime.createId()))) {
             return request.join();
@@ -187,10 +188,10 @@ public final class DeliveryHub implements SessionAcceptor {
         CompletableFuture<ComparisonSession> request = new CompletableFuture<>();
         comparisonRequests.put(officeId, request);
         var _ = request.whenComplete((_, _) -> comparisonRequests.remove(officeId, request));
-        Session session = sessions.get(officeId);
-        if (session != null) {
-            session.terminate(Message.Rejection.Reason.UNAVAILABLE, "an operator has requested a comparison");
-        }
+        Stream.of(sessions, suspendedSessions)
+                .flatMap(registry -> Stream.ofNullable(registry.get(officeId)))
+                .forEach(session -> session.terminate(
+                        Message.Rejection.Reason.UNAVAILABLE, "an operator has requested a comparison"));
         return request;
     }
 

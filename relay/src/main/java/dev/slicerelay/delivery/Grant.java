@@ -5,24 +5,19 @@ import dev.slicerelay.model.Position;
 /**
  * What a token entitles a session to. A session ends when the grant of its token changes.
  *
- * @param firstHorizon the horizon at which the token was issued. An office at an earlier position is reconciled, because
+ * @param firstHorizon the horizon since which the token and its branch have had the office id. An office at an earlier position is reconciled, because
  *     a catch-up would name keys that left its slice before then.
- * @param isRowReplaced whether the token is suspended only because its id has a row with other values, which may be the same office
- * @param isSuperseded whether the token is suspended or unverified, and its id has another that is not, so that it does not represent the office
+ * @param isSuperseded whether the token is suspended or paused, and its id has another that is not, so that it does not represent the office
  */
-public record Grant(Scope scope, long firstHorizon, boolean isRowReplaced, boolean isSuperseded) {
+public record Grant(Scope scope, long firstHorizon, boolean isSuperseded) {
     public static final Grant UNRESTRICTED = new Grant(Scope.SLICE, 0);
 
     public Grant(Scope scope, long firstHorizon) {
         this(scope, firstHorizon, false);
     }
 
-    public Grant(Scope scope, long firstHorizon, boolean isRowReplaced) {
-        this(scope, firstHorizon, isRowReplaced, false);
-    }
-
     public Grant markSuperseded() {
-        return new Grant(scope, firstHorizon, isRowReplaced, true);
+        return new Grant(scope, firstHorizon, true);
     }
 
     /** Returns false if the token's office id may be another office's. */
@@ -38,11 +33,11 @@ public record Grant(Scope scope, long firstHorizon, boolean isRowReplaced, boole
     public enum Scope {
         /** The office's slice. */
         SLICE,
-        /** No rows, because the office's row is absent. If it returns, the source decides between the other two scopes. */
+        /** No rows, because the office's row is absent. If one returns, the source decides among the other scopes. */
         ABSENT,
-        /** No rows, although the office id exists. It may be another office's now. */
+        /** No rows, because the token's branch has closed. Its id may be another branch's now. */
         SUSPENDED,
-        /** No delivery until {@code accept-history}. The source has lost the token, and its id may be another office's now. */
-        UNVERIFIED
+        /** No delivery until an operator decides, because the id has a different row than the token was created for. */
+        PAUSED
     }
 }

@@ -218,10 +218,8 @@ final class Session implements Link.Listener {
         Position position = hello.report().position();
         boolean inHistory = confirmation.history().containsPosition(position) && ledger.matchesPosition(position);
         boolean isForeign = !inHistory && !confirmation.history().supersedesPosition(position, hello.acceptedMicros());
-        if (isForeign || grant.scope() == Grant.Scope.UNVERIFIED) {
-            String cause = isForeign
-                    ? "the source no longer has horizon " + position.horizon() + ", which this office has applied"
-                    : "the source has lost this token, and its office id may be another office's now";
+        if (isForeign) {
+            String cause = "the source no longer has horizon " + position.horizon() + ", which this office has applied";
             admissionPhase = SessionStatus.Phase.FOREIGN_HISTORY;
             rejectOffice(
                     Rejection.Reason.FOREIGN_HISTORY,

@@ -5,7 +5,6 @@ import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.SavedPauses;
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.PauseKeeper;
 import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.DeliveryHub;
@@ -19,6 +18,7 @@ import dev.slicerelay.replica.FeedThread;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.RelayControl;
 import dev.slicerelay.source.EndpointWatcher;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.transport.RelayServer;
@@ -45,9 +45,7 @@ public final class RelayNode implements AutoCloseable {
     private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(60);
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
     private static final String SPILL_DIRECTORY = "spill";
-    private static final String CREDENTIALS_DIRECTORY = "credentials";
     private static final String RULES_FILE = "saved-rules";
-    private static final String PAUSES_FILE = "pauses";
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
@@ -63,9 +61,9 @@ public final class RelayNode implements AutoCloseable {
                     Replica.STORE_DIRECTORY,
                     Replica.LEDGER_DIRECTORY,
                     SPILL_DIRECTORY,
-                    CREDENTIALS_DIRECTORY));
+                    RelayControl.DIRECTORY));
             Source source = node.addResource(Source.open(options.sourceUrl()));
-            node.startServices(options, source, node.addResource(startAuthenticator(options, source)));
+            node.startServices(options, source, node.addResource(startControl(options, source)));
             return node;
         } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
             node.close();
@@ -90,11 +88,12 @@ public final class RelayNode implements AutoCloseable {
         terminated.countDown();
     }
 
-    private void startServices(RelayOptions options, Source source, Authenticator authenticator) throws IOException {
+    private void startServices(RelayOptions options, Source source, RelayControl control) throws IOException {
+        Authenticator authenticator = control.authenticator();
         Endpoint advertised = resolveAdvertisedAddress(options);
         StatePublisher publisher = addResource(new StatePublisher(source, advertised));
         DeliveryHub hub = new DeliveryHub(createRuntime(), DeliveryOptions.DEFAULT, publisher);
-        hub.setOfficeListener(authenticator::observeOffices);
+        hub.setOfficeListener(control.replica()::observeOffices);
         Replica replica = addResource(new Replica(
                 options.dataDirectory(),
                 hub,
@@ -102,9 +101,7 @@ public final class RelayNode implements AutoCloseable {
                 Collections.min(List.of(
                         MAX_CHECKPOINT_INTERVAL, options.journalRetention().dividedBy(4)))));
         resources.add(replica::writeCheckpoint);
-        PauseKeeper pauses = new PauseKeeper(options.dataDirectory().resolve(PAUSES_FILE));
-        replica.setPolicyFilter(pauses::addLostPauses);
-        publisher.setPollListener(new SavedPauses(pauses));
+        publisher.setPollListener(new SavedPauses(control.replica()));
         FeedThread feedThread = addResource(new FeedThread(
                 source,
                 replica,
@@ -112,7 +109,8 @@ public final class RelayNode implements AutoCloseable {
                         advertised.toString(),
                         options.journalRetention(),
                         options.dataDirectory().resolve(SPILL_DIRECTORY),
-                        options.dataDirectory().resolve(RULES_FILE))));
+                        options.dataDirectory().resolve(RULES_FILE),
+                        control.knownPolicy())));
         ChangeFeed feed = feedThread.getFeed();
         replica.setCheckpointListener(feed::setDurablePosition);
         CapacityMonitor capacity = addResource(new CapacityMonitor(
@@ -131,7 +129,6 @@ public final class RelayNode implements AutoCloseable {
                 new CommandHandler(operations),
                 options.dataDirectory().resolve(SPILL_DIRECTORY)));
         replica.setAccessRefresher(server::refreshAccess);
-        replica.setLostTokenCheck(authenticator::isAheadOfSource);
         if (options.http() != null) {
             addResource(
                     ConsoleServer.start(options.http(), source, authenticator, operations, publisher.getStatistics()));
@@ -158,12 +155,12 @@ public final class RelayNode implements AutoCloseable {
         feed.resumeFrom(replica.openCheckpoint(definition), definition);
     }
 
-    private static Authenticator startAuthenticator(RelayOptions options, Source source)
+    private static RelayControl startControl(RelayOptions options, Source source)
             throws SQLException, InterruptedException {
         for (boolean first = true; ; first = false) {
             try {
                 Installation.requireInstalled(source);
-                return Authenticator.start(source, options.dataDirectory().resolve(CREDENTIALS_DIRECTORY));
+                return RelayControl.start(source, options.dataDirectory());
             } catch (SQLException e) {
                 if (!Source.isConnectionFailure(e) && !Source.isResourceShortage(e)) {
                     throw e;

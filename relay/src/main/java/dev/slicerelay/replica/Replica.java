@@ -36,7 +36,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,9 +65,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private DroppedKeyGuard droppedKeyGuard = new DroppedKeyGuard();
 
     private Consumer<Position> checkpointListener = _ -> {};
-    private UnaryOperator<DeliveryPolicy> policyFilter = UnaryOperator.identity();
     private BooleanSupplier accessRefresher = () -> true;
-    private BooleanSupplier lostTokenCheck = () -> false;
     private volatile @Nullable SliceStore sliceStore;
     private volatile @Nullable LoadedStore store;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
@@ -92,19 +89,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
         checkpointListener = listener;
     }
 
-    /** Sets the function that turns each policy of the source into the one to follow. It is called on the capture thread. */
-    public void setPolicyFilter(UnaryOperator<DeliveryPolicy> filter) {
-        policyFilter = filter;
-    }
-
     /** Sets the implementation of {@link #refreshAccess}, which returns false if it has failed. */
     public void setAccessRefresher(BooleanSupplier refresher) {
         accessRefresher = refresher;
-    }
-
-    /** Sets the implementation of {@link #hasLostTokens}. */
-    public void setLostTokenCheck(BooleanSupplier check) {
-        lostTokenCheck = check;
     }
 
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE} if none can lead to {@code definition}. */
@@ -250,20 +237,15 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void applyPolicy(DeliveryPolicy policy) {
-        droppedKeyGuard.setPolicy(policyFilter.apply(policy));
+        droppedKeyGuard.setPolicy(policy);
         publishPolicy();
     }
 
     @Override
     public void refreshAccess() throws SQLException {
         if (!accessRefresher.getAsBoolean()) {
-            throw Retries.createConflict("cannot read the tokens that a reused office id has suspended");
+            throw Retries.createConflict("cannot read the identities of the offices");
         }
-    }
-
-    @Override
-    public boolean hasLostTokens() {
-        return lostTokenCheck.getAsBoolean();
     }
 
     private void publishPolicy() {

@@ -347,6 +347,7 @@ record Bindings(
      *
      * @param labels those of its enum, by object id
      * @param columnIds those of all columns of its table, by name
+     * @param identityColumnId that of the {@code identity_column}, if the rules have one
      */
     record BoundOfficeId(
             long tableId,
@@ -356,7 +357,10 @@ record Bindings(
             Attribute attribute,
             Map<Long, String> labels,
             KeyForm keyForm,
-            Map<String, Integer> columnIds) {
+            Map<String, Integer> columnIds,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer identityColumnId) {
         String formatJson() {
             return MAPPER.valueToTree(this).toString();
         }

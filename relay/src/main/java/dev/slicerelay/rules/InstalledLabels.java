@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.rules.Bindings.BoundPredicate;
+import dev.slicerelay.source.TableProbe;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

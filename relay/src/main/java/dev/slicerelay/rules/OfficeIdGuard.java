@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ValueKind;
@@ -7,6 +8,7 @@ import dev.slicerelay.rules.Bindings.BoundOfficeId;
 import dev.slicerelay.rules.Bindings.KeyForm;
 import dev.slicerelay.rules.Identities.TableColumn;
 import dev.slicerelay.source.Sql;
+import dev.slicerelay.source.TableProbe;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -55,7 +57,8 @@ final class OfficeIdGuard {
      * Returns the binding that follows {@code previous}, or throws {@link RulesException}. If the previous id column is gone, {@code
      * isInit} confirms that a column of the same name has the same ids.
      */
-    BoundOfficeId bindOfficeId(@Nullable BoundOfficeId previous, boolean isInit) throws SQLException {
+    BoundOfficeId bindOfficeId(@Nullable BoundOfficeId previous, boolean isInit, @Nullable SourceColumn identityColumn)
+            throws SQLException {
         Map<Long, String> labels = new TreeMap<>();
         if (!column.type().enumLabels().isEmpty()) {
             Sql.queryRows(
@@ -73,9 +76,9 @@ final class OfficeIdGuard {
                 identities.getAttribute(table, column),
                 labels,
                 getKeyForm(),
-                new TreeMap<>(
-                        table.columns().stream().collect(Collectors.toMap(SourceColumn::name, SourceColumn::id))));
-        if (previous != null && previous.tableId() == table.id() && hasCredentialTables()) {
+                new TreeMap<>(table.columns().stream().collect(Collectors.toMap(SourceColumn::name, SourceColumn::id))),
+                identityColumn == null ? null : identityColumn.id());
+        if (previous != null && previous.tableId() == table.id() && isInstalled()) {
             requireSameOffices(previous, current, isInit);
         }
         return current;
@@ -139,7 +142,9 @@ final class OfficeIdGuard {
         boolean keepsText = isSameColumn && keepsLabels && previous.typeName().equals(current.typeName());
         boolean renamesLabel = !keepsLabels
                 && previous.labels().keySet().equals(current.labels().keySet());
-        List<Optional<String>> renumberedIds = renamesLabel ? List.of() : readRenumberedOffices(current);
+        // From format 7 on, OfficeTracker pauses the offices whose ids a rewrite has exchanged.
+        boolean isFormat6 = ControlLog.open(connection).isFormat6();
+        List<Optional<String>> renumberedIds = renamesLabel || !isFormat6 ? List.of() : readRenumberedOffices(current);
         if (keepsText && renumberedIds.isEmpty()) {
             return;
         }
@@ -166,16 +171,16 @@ final class OfficeIdGuard {
                     + (isReplacement && !isInit
                             ? ". If every id is unchanged, \"slicerelay init\" alone suffices"
                             : "");
-            throw renumberedTokenIds.isEmpty()
-                    ? new RulesException(line, message)
-                    : new RenumberedOfficesException(
-                            line,
-                            message
+            throw new RulesException(
+                    line,
+                    renumberedTokenIds.isEmpty()
+                            ? message
+                            : message
                                     + ". For an office that has kept its id, \"slicerelay token reinstate --office ID\" suffices,"
-                                    + " or \"slicerelay token reinstate --all\" if all have",
-                            renumberedTokenIds);
+                                    + " or \"slicerelay token reinstate --all\" if all have");
         }
-        if ((!renumberedIds.isEmpty() || rows.stream().anyMatch(row -> !row.currentId.equals(row.previousId)))
+        if (isFormat6
+                && (!renumberedIds.isEmpty() || rows.stream().anyMatch(row -> !row.currentId.equals(row.previousId)))
                 && Sql.queryOneRow(
                         connection,
                         Sql.getResource(OfficeIdGuard.class, "has-recent-revocation.sql"),
@@ -210,7 +215,8 @@ final class OfficeIdGuard {
                 .collect(Collectors.toSet());
         return Sql.queryRows(
                         connection,
-                        Sql.getResource(OfficeIdGuard.class, "read-token-offices.sql"),
+                        ControlLog.open(connection)
+                                .expandQuery(Sql.getResource(OfficeIdGuard.class, "read-token-offices.sql")),
                         row -> new TokenOffice(row.getString(1), row.getBoolean(2)))
                 .stream()
                 .filter(office -> office.hadRow || currentIds.contains(foldCase.apply(office.id)))
@@ -238,8 +244,8 @@ final class OfficeIdGuard {
                 row -> new RowIds(previousLabels.getOrDefault(row.getString(1), row.getString(1)), row.getString(2)));
     }
 
-    private boolean hasCredentialTables() throws SQLException {
+    private boolean isInstalled() throws SQLException {
         return Sql.queryOneRow(
-                connection, "SELECT to_regclass('slicerelay.credential') IS NOT NULL", row -> row.getBoolean(1));
+                connection, "SELECT to_regclass('slicerelay.installation') IS NOT NULL", row -> row.getBoolean(1));
     }
 }

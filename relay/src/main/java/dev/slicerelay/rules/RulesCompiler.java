@@ -178,7 +178,7 @@ public final class RulesCompiler {
         SourceTable offices = requireNonNull(officeId).table();
         Bindings.BoundOfficeId boundId = new OfficeIdGuard(
                         connection, identities, officeId, file.getOfficesTable().line())
-                .bindOfficeId(previous.officeId(), !resolver.followsBindings());
+                .bindOfficeId(previous.officeId(), !resolver.followsBindings(), resolveIdentityColumn());
         return createCompilation(builder.buildSchema(offices, officeId.column(), wheres), offices, boundId, rules);
     }
 
@@ -292,6 +292,21 @@ public final class RulesCompiler {
             refusals.addError(e);
             return Optional.empty();
         }
+    }
+
+    private @Nullable SourceColumn resolveIdentityColumn() {
+        Name name = file.getIdentityColumn();
+        if (name == null) {
+            return null;
+        }
+        SourceColumn column = resolver.resolveColumn(file.getOfficesTable(), name);
+        if (!column.replicated().notNull() && !resolver.followsBindings()) {
+            throw new RulesException(
+                    name.line(),
+                    "the identity_column " + column.name()
+                            + " allows NULL, which identifies no branch; fill it, and set it NOT NULL");
+        }
+        return column;
     }
 
     private int resolveOfficeColumn(RuleEntry entry, SourceTable table) {

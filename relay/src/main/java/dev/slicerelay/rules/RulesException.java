@@ -3,7 +3,7 @@ package dev.slicerelay.rules;
 import dev.slicerelay.model.ConfigurationException;
 
 /** A rules file that is malformed or does not fit the source's catalog. */
-sealed class RulesException extends ConfigurationException permits RenumberedOfficesException {
+final class RulesException extends ConfigurationException {
     private final int line;
     private final String description;
 

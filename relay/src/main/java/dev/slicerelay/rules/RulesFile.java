@@ -22,6 +22,7 @@ public final class RulesFile {
 
     private final String text;
     private final Name officesTable;
+    private final @Nullable Name identityColumn;
     private final List<RuleEntry> entries;
     private final List<ReferenceEntry> references;
     private final List<Exclusion> exclusions;
@@ -30,12 +31,14 @@ public final class RulesFile {
     RulesFile(
             String text,
             Name officesTable,
+            @Nullable Name identityColumn,
             List<RuleEntry> entries,
             List<ReferenceEntry> references,
             List<Exclusion> exclusions,
             List<RemovalLimit> removalLimits) {
         this.text = text;
         this.officesTable = officesTable;
+        this.identityColumn = identityColumn;
         this.entries = entries;
         this.references = references;
         this.exclusions = exclusions;
@@ -104,6 +107,11 @@ public final class RulesFile {
 
     Name getOfficesTable() {
         return officesTable;
+    }
+
+    @Nullable
+    Name getIdentityColumn() {
+        return identityColumn;
     }
 
     List<RuleEntry> getEntries() {

@@ -26,6 +26,7 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 /** Converts YAML nodes, which carry line numbers, to a {@link RulesFile}. */
 final class RulesParser {
     private static final int MAX_NAME_LENGTH = 200;
+    private static final List<String> OFFICES_KEYS = List.of("table", "identity_column");
     private static final List<String> REFERENCE_KEYS =
             List.of("table", "columns", "parent", "parent_columns", "where", "follow");
     private static final List<String> SELECTOR_KEYS =
@@ -49,7 +50,13 @@ final class RulesParser {
 
     private RulesFile readFile(String text, Node root) {
         Map<String, Node> fields = readFields(root, "the file", List.of("offices", "rules", "references", "tables"));
-        Name offices = readName(requireField(root, fields, "offices"), "offices");
+        Node officesNode = requireField(root, fields, "offices");
+        Map<String, Node> officeFields = officesNode instanceof MappingNode
+                ? readFields(officesNode, "\"offices\"", OFFICES_KEYS)
+                : Map.of("table", officesNode);
+        Name offices = readName(requireField(officesNode, officeFields, "table"), "offices");
+        Node identityNode = officeFields.get("identity_column");
+        Name identityColumn = identityNode == null ? null : readName(identityNode, "identity_column");
         Node rules = requireField(root, fields, "rules");
         if (!(rules instanceof SequenceNode sequence) || sequence.getValue().isEmpty()) {
             throw new RulesException(getLine(rules), "\"rules\" must be a list of at least one rule");
@@ -64,7 +71,7 @@ final class RulesParser {
                     .forEach((table, node) -> refusals.runStep(() -> readTableEntry(table, node, exclusions, limits)));
         }
         refusals.requireNone();
-        return new RulesFile(text, offices, entries, references, exclusions, limits);
+        return new RulesFile(text, offices, identityColumn, entries, references, exclusions, limits);
     }
 
     private <T> List<T> readList(@Nullable Node node, String key, Function<Node, T> readElement) {

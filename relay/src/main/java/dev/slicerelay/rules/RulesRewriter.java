@@ -54,7 +54,14 @@ public final class RulesRewriter {
     }
 
     private void rewriteFile(Node root) throws SQLException {
-        listScalars(root, "offices").forEach(this::rewriteTable);
+        Node offices = findField(root, "offices").orElseThrow();
+        ScalarNode officesTable = offices instanceof ScalarNode name
+                ? name
+                : listScalars(offices, "table").getFirst();
+        rewriteTable(officesTable);
+        if (!offices.equals(officesTable)) {
+            rewriteColumns(toName(officesTable), listScalars(offices, "identity_column"));
+        }
         // This is the order in which RulesParser numbers the predicates.
         for (Node entry : listValues(root, "rules", "references")) {
             Name table = toName(listScalars(entry, "table").getFirst());

@@ -1,35 +1,51 @@
 package dev.slicerelay.security;
 
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The states of credentials that need an operator. */
 public final class CredentialWarnings {
+    private static final int MAX_LISTED_OFFICES = 10;
+
     private CredentialWarnings() {}
 
+    private record BlockedOffice(String id, boolean isPaused, boolean hasRow) {}
+
     public static List<Warning> readWarnings(Connection connection) throws SQLException {
-        List<Warning> warnings = new ArrayList<>(Sql.queryRows(
+        List<BlockedOffice> offices = Sql.queryRows(
                 connection,
-                CredentialTables.getSql("read-returned-offices.sql"),
-                row -> describeSuspension(row.getString(1))));
-        if (CredentialTables.isRestorePending(connection)) {
-            warnings.add(new Warning(
-                    Warning.Kind.CREDENTIALS_LOST,
-                    "The source has lost tokens or certificates that a relay still has."
-                            + " Run 'slicerelay accept-history' to restore them."));
-        }
-        return warnings;
+                ControlLog.open(connection)
+                        .expandQuery(Sql.getResource(CredentialWarnings.class, "read-blocked-offices.sql")),
+                row -> new BlockedOffice(row.getString(1), row.getBoolean(2), row.getBoolean(3)));
+        List<String> messages = offices.size() <= MAX_LISTED_OFFICES
+                ? offices.stream().map(CredentialWarnings::describeOffice).toList()
+                : List.of(offices.size()
+                        + " offices receive nothing, because their rows were replaced; 'slicerelay token list'"
+                        + " names them. If each id still belongs to the same branch, run 'slicerelay token reinstate --all'."
+                        + " An identity_column in the rules lets them continue through a reload.");
+        return messages.stream()
+                .map(message -> new Warning(Warning.Kind.TOKENS_SUSPENDED, message))
+                .toList();
     }
 
-    private static Warning describeSuspension(String officeId) {
-        return new Warning(
-                Warning.Kind.TOKENS_SUSPENDED,
-                "Office " + officeId + " has returned with other values or after a day, so its tokens are suspended."
-                        + " Create a new token, or run 'slicerelay token reinstate --office " + officeId
-                        + "' if it is the same office.");
+    private static String describeOffice(BlockedOffice office) {
+        String reinstatement = "'slicerelay token reinstate --office " + office.id() + "'";
+        String suspension = "'slicerelay token suspend --office " + office.id() + "'";
+        if (!office.isPaused()) {
+            return "Office " + office.id() + " has a row, but its tokens are suspended. Create a new token, or run "
+                    + reinstatement + " if it is the same branch.";
+        }
+        return office.hasRow()
+                ? "The row of office " + office.id()
+                        + " was replaced by a different one, so the office keeps its rows and receives"
+                        + " nothing. If it is the same branch, run " + reinstatement + ". If not, run " + suspension
+                        + " to empty the office, and create a token for the new branch."
+                : "The row of office " + office.id()
+                        + " was renumbered or replaced, so the office keeps its rows and receives"
+                        + " nothing. Give it a token for its new id, or run " + suspension + " to empty it.";
     }
 }

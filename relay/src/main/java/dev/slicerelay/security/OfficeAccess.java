@@ -30,41 +30,33 @@ public final class OfficeAccess {
     OfficeAccess(Authenticator authenticator, Token token) {
         this.authenticator = authenticator;
         this.token = token;
-        Credential credential = findCredential(authenticator.getView());
-        if (credential != null) {
-            authenticator.queueUse(credential.uid());
-        }
     }
 
     /** Returns nothing unless the token is valid for its office, according to the latest copy of the credentials. */
     public Optional<Grant> findGrant() {
-        CredentialSynchronizer.View view = authenticator.getView();
-        return Optional.ofNullable(findCredential(view))
-                .map(credential -> credential.presence().toGrant())
-                .map(grant -> !grant.ownsOfficeId() && hasUnsuspendedToken(view) ? grant.markSuperseded() : grant);
-    }
-
-    private boolean hasUnsuspendedToken(CredentialSynchronizer.View view) {
-        return view.bySecretHash().values().stream()
-                .anyMatch(other -> other.officeId().equals(token.officeId())
-                        && other.presence().toGrant().ownsOfficeId());
+        return authenticator.findCredential(token).map(CredentialIndex.Credential::grant);
     }
 
     /** Returns a token to send to the office, once. Call it again after a confirmation and after any change. */
     public Optional<Token> pollReplacementToken() {
-        CredentialSynchronizer.View view = authenticator.getView();
-        Credential credential = findCredential(view);
-        // A rotation needs the source to store its steps, and every relay to have the certificate.
-        if (credential == null || offeredToken != null || view.aheadOfSource()) {
+        CredentialIndex.Credential credential =
+                authenticator.findCredential(token).orElse(null);
+        if (credential == null || offeredToken != null) {
             return Optional.empty();
         }
-        Credential.Secret stored = credential.secret();
+        StoredToken stored = credential.token();
         recordHeldToken(stored);
         String secret = token.secret();
-        if (stored.rotationNonce() != null && !hashSecret().equals(stored.nextHash())) {
-            byte[] nextSecret = deriveNextSecret(stored.rotationNonce());
-            if (!Token.computeDigest(nextSecret).equals(stored.nextHash())) {
-                authenticator.queueOffer(hashSecret(), Token.computeDigest(nextSecret));
+        StoredToken.Rotation rotation = credential.rotation();
+        if (rotation != null && !hashSecret().equals(stored.nextHash())) {
+            byte[] nextSecret = deriveNextSecret(rotation.nonce());
+            String nextHash = Token.computeDigest(nextSecret);
+            if (!nextHash.equals(stored.nextHash())) {
+                String heldHash = hashSecret();
+                authenticator.queueUpdate(
+                        token,
+                        latest ->
+                                latest.hash().equals(heldHash) ? latest.withOffer(nextHash, rotation.nonce()) : latest);
                 return Optional.empty();
             }
             secret = HexFormat.of().formatHex(nextSecret);
@@ -73,7 +65,7 @@ public final class OfficeAccess {
                 token.officeId(),
                 token.installationId(),
                 secret,
-                view.credentials().settings().getFingerprint());
+                authenticator.getSettings().getFingerprint());
         offeredToken = replacement.equals(token) ? null : replacement;
         return Optional.ofNullable(offeredToken);
     }
@@ -88,18 +80,15 @@ public final class OfficeAccess {
         heldTokenRecorded = false;
     }
 
-    private void recordHeldToken(Credential.Secret stored) {
+    private void recordHeldToken(StoredToken stored) {
         if (!heldTokenRecorded
                 && (hashSecret().equals(stored.nextHash())
                         || !stored.fingerprint().equals(token.fingerprint()))) {
-            authenticator.queueConfirmation(hashSecret(), token.fingerprint());
+            String heldHash = hashSecret();
+            String pinned = token.fingerprint();
+            authenticator.queueUpdate(token, latest -> latest.withHeldSecret(heldHash, pinned));
         }
         heldTokenRecorded = true;
-    }
-
-    private @Nullable Credential findCredential(CredentialSynchronizer.View view) {
-        Credential credential = view.bySecretHash().get(hashSecret());
-        return credential != null && credential.officeId().equals(token.officeId()) ? credential : null;
     }
 
     private String hashSecret() {

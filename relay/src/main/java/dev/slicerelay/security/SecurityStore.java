@@ -1,85 +1,64 @@
 package dev.slicerelay.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.slicerelay.control.ControlEntry;
+import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;
-import dev.slicerelay.source.Sql;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Installs, reads and rotates the secrets in the source. Thread-safe. */
+/** Creates, reads and rotates the shared secrets and certificates in the control log. Thread-safe. */
 public final class SecurityStore {
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration RESTORE_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Source source;
+
+    @FunctionalInterface
+    interface LogWork<T> {
+        T runWork(ControlLog log) throws SQLException;
+    }
 
     public SecurityStore(Source source) {
         this.source = source;
     }
 
-    /** Generates the certificate and the shared secrets, unless they exist. Call it after the install script. */
+    /** Generates the certificate and the shared secrets, unless they exist. */
     public void initialize() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();
-        try (Connection connection = source.getConnection()) {
-            insertSettings(connection, identity);
-        }
+        runLocked(log -> findSettings(log).isPresent() ? "" : appendSettings(log, identity));
     }
 
-    /** Ends every credential and generates another installation id, so that relays restore none of them. */
+    /** Ends every credential and generates another installation id, so that relays return none of them. */
     public void replaceInstallation() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();
-        try (Connection connection = source.getConnection()) {
-            CredentialTables.runLocked(connection, () -> {
-                Sql.executeScript(connection, Sql.getResource(SecurityStore.class, "clear-credentials.sql"));
-                return insertSettings(connection, identity);
-            });
-        }
-    }
-
-    /**
-     * Makes each relay restore the tokens and certificates that the source has lost, when it next reads the source. If one
-     * has reported such a loss, this waits for it up to a timeout.
-     */
-    public void restoreCredentials() throws SQLException, InterruptedException {
-        try (Connection connection = source.getConnection()) {
-            Sql.executeUpdate(connection, Sql.getResource(SecurityStore.class, "request-restore.sql"));
-            long startNanos = System.nanoTime();
-            while (CredentialTables.isRestorePending(connection)) {
-                if (System.nanoTime() - startNanos > RESTORE_TIMEOUT.toNanos()) {
-                    CredentialTables.setRestorePending(connection, false);
-                    return;
-                }
-                Thread.sleep(RESTORE_POLL_INTERVAL);
-            }
-        }
-    }
-
-    /** Returns whether a relay has reported credentials that the source has lost. */
-    public boolean isRestorePending() throws SQLException {
-        try (Connection connection = source.getConnection()) {
-            return CredentialTables.isRestorePending(connection);
-        }
+        runLocked(log -> {
+            log.replaceInstallation();
+            return appendSettings(log, identity);
+        });
     }
 
     public SecuritySettings readSettings() throws SQLException {
         try (Connection connection = source.getConnection()) {
-            return readSettings(connection);
+            return readSettings(ControlLog.open(connection));
         }
     }
 
     /** Generates a new certificate and key, and returns the fingerprint. Each office pins it when next connected. */
     public String rotateCertificate() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();
-        try (Connection connection = source.getConnection()) {
-            return CredentialTables.runLocked(connection, () -> CredentialTables.insertIdentity(connection, identity));
-        }
+        return runLocked(log -> {
+            log.appendEntries(List.of(identity.toEntry(ControlEntry.NEXT_VERSION)));
+            return identity.computeFingerprint();
+        });
     }
 
     /**
@@ -87,48 +66,43 @@ public final class SecurityStore {
      * ConfigurationException} while a token pins one of them.
      */
     public int retireCertificates(boolean force) throws SQLException {
-        try (Connection connection = source.getConnection()) {
-            return CredentialTables.runLocked(connection, () -> {
-                Credentials stored = CredentialTables.readCredentials(connection);
-                String fingerprint = stored.settings().getFingerprint();
-                List<String> officeIds = stored.tokens().values().stream()
-                        .filter(token -> !token.secret().fingerprint().equals(fingerprint))
-                        .map(Credential::officeId)
-                        .distinct()
-                        .toList();
-                if (!force && !officeIds.isEmpty()) {
-                    throw new ConfigurationException(
-                            "tokens of these offices still pin an earlier certificate: " + String.join(", ", officeIds)
-                                    + ". Wait until they have connected, revoke unused tokens, or add --force and give them new token files");
-                }
-                return Sql.executeUpdate(connection, CredentialTables.getSql("retire-identities.sql"));
-            });
-        }
+        return runLocked(log -> {
+            String fingerprint = readSettings(log).getFingerprint();
+            List<String> officeIds = log.readEntries(ControlEntry.TOKEN, null).stream()
+                    .filter(entry ->
+                            !entry.parseValue(StoredToken.class).fingerprint().equals(fingerprint))
+                    .map(ControlEntry::officeId)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            if (!force && !officeIds.isEmpty()) {
+                throw new ConfigurationException(
+                        "tokens of these offices still pin an earlier certificate: " + String.join(", ", officeIds)
+                                + ". Wait until they have connected, revoke unused tokens, or add --force and give them new token files");
+            }
+            List<ControlEntry> revocations = log.readEntries(ControlEntry.CERTIFICATE, null).stream()
+                    .filter(entry -> !entry.key().equals(fingerprint))
+                    .map(ControlEntry::createRevocation)
+                    .toList();
+            log.appendEntries(revocations);
+            return revocations.size();
+        });
     }
 
     /** Replaces the administrator's password and the command secret, and returns the password. */
     public String rotateAdminPassword() throws SQLException {
-        String password = generateSecret();
-        executeUpdate(Sql.getResource(SecurityStore.class, "rotate-secrets.sql"), password, generateSecret());
-        return password;
+        return runLocked(SecurityStore::appendSecrets);
     }
 
-    int executeUpdate(String sql, @Nullable Object... parameters) throws SQLException {
+    <T> T runLocked(LogWork<T> work) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            return Sql.executeUpdate(connection, sql, parameters);
+            ControlLog log = ControlLog.open(connection);
+            return log.runLocked(() -> work.runWork(log));
         }
     }
 
-    static SecuritySettings readSettings(Connection connection) throws SQLException {
-        return Sql.queryFirstRow(
-                        connection,
-                        Sql.getResource(SecurityStore.class, "read-secrets.sql"),
-                        row -> new SecuritySettings(
-                                row.getLong(1),
-                                HexFormat.of().parseHex(row.getString(2)),
-                                row.getString(3),
-                                readIdentities(connection)))
-                .orElseThrow(SecurityStore::createUninitializedError);
+    static SecuritySettings readSettings(ControlLog log) throws SQLException {
+        return findSettings(log).orElseThrow(SecurityStore::createUninitializedError);
     }
 
     static ConfigurationException createUninitializedError() {
@@ -141,21 +115,32 @@ public final class SecurityStore {
         return HexFormat.of().formatHex(secret);
     }
 
-    /** Returns false if the settings exist already. */
-    private static boolean insertSettings(Connection connection, TlsIdentity identity) throws SQLException {
-        Sql.executeUpdate(
-                connection,
-                Sql.getResource(SecurityStore.class, "insert-first-identity.sql"),
-                identity.certificate(),
-                identity.privateKey());
-        String sql = Sql.getResource(SecurityStore.class, "insert-secrets.sql");
-        return Sql.executeUpdate(connection, sql, RANDOM.nextLong(), generateSecret(), generateSecret()) > 0;
+    static ControlEntry createSecretsEntry(SecuritySettings.Secrets secrets, long version) {
+        String key = Token.computeDigest(secrets.adminPassword().getBytes(UTF_8));
+        return ControlEntry.create(key, ControlEntry.SECRETS, version, null, secrets);
     }
 
-    private static List<TlsIdentity> readIdentities(Connection connection) throws SQLException {
-        return Sql.queryRows(
-                connection,
-                Sql.getResource(SecurityStore.class, "read-identities.sql"),
-                row -> new TlsIdentity(row.getBytes(1), row.getBytes(2)));
+    private static Optional<SecuritySettings> findSettings(ControlLog log) throws SQLException {
+        return SecuritySettings.fromEntries(
+                log.readInstallationId(),
+                Stream.concat(
+                                log.readEntries(ControlEntry.SECRETS, null).stream(),
+                                log.readEntries(ControlEntry.CERTIFICATE, null).stream())
+                        .toList());
+    }
+
+    private static String appendSettings(ControlLog log, TlsIdentity identity) throws SQLException {
+        log.appendEntries(List.of(identity.toEntry(ControlEntry.NEXT_VERSION)));
+        return appendSecrets(log);
+    }
+
+    /** Revokes the shared secrets, appends new ones, and returns the password. */
+    private static String appendSecrets(ControlLog log) throws SQLException {
+        SecuritySettings.Secrets secrets = new SecuritySettings.Secrets(generateSecret(), generateSecret());
+        List<ControlEntry> entries = new ArrayList<>();
+        log.readEntries(ControlEntry.SECRETS, null).forEach(entry -> entries.add(entry.createRevocation()));
+        entries.add(createSecretsEntry(secrets, ControlEntry.NEXT_VERSION));
+        log.appendEntries(entries);
+        return secrets.adminPassword();
     }
 }

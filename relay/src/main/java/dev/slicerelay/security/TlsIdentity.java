@@ -1,5 +1,6 @@
 package dev.slicerelay.security;
 
+import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.protocol.Token;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Date;
+import java.util.HexFormat;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -26,6 +28,21 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public record TlsIdentity(byte[] certificate, byte[] privateKey) {
     /** The value that RFC 5280 reserves for a certificate without an expiration date. */
     private static final Instant NO_EXPIRATION = Instant.parse("9999-12-31T23:59:59Z");
+
+    /** The value of a {@link ControlEntry#CERTIFICATE} entry, in hexadecimal. Its key is the fingerprint. */
+    private record Stored(String certificate, String privateKey) {}
+
+    static TlsIdentity fromEntry(ControlEntry entry) {
+        Stored stored = entry.parseValue(Stored.class);
+        return new TlsIdentity(
+                HexFormat.of().parseHex(stored.certificate()), HexFormat.of().parseHex(stored.privateKey()));
+    }
+
+    ControlEntry toEntry(long version) {
+        Stored stored =
+                new Stored(HexFormat.of().formatHex(certificate), HexFormat.of().formatHex(privateKey));
+        return ControlEntry.create(computeFingerprint(), ControlEntry.CERTIFICATE, version, null, stored);
+    }
 
     static TlsIdentity generate() {
         try {

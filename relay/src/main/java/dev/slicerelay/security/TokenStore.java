@@ -1,5 +1,9 @@
 package dev.slicerelay.security;
 
+import dev.slicerelay.capture.OfficeTracking;
+import dev.slicerelay.control.ControlEntry;
+import dev.slicerelay.control.ControlLog;
+import dev.slicerelay.control.OfficeIdentity;
 import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
@@ -12,20 +16,24 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, lists, rotates, reinstates and revokes office tokens. The source stores only hashes of their secrets. Thread-safe. */
 public final class TokenStore {
     private static final String DATA_EXCEPTION_CLASS = "22";
-    private static final String ROTATE_TOKENS = Sql.getResource(TokenStore.class, "rotate-tokens.sql");
-    private static final String REINSTATE_TOKENS = Sql.getResource(TokenStore.class, "reinstate-tokens.sql");
 
     private final Source source;
     private final SecurityStore security;
@@ -36,6 +44,8 @@ public final class TokenStore {
      * @param rotationPending whether the office has yet to store a new secret or the current certificate's fingerprint
      * @param lastConnectedAt when an office last opened a connection with it, or null
      * @param officeExists whether the office had a row at the latest horizon that a relay has read
+     * @param suspended whether it can only empty its office
+     * @param paused whether it receives nothing, because its office's row was replaced
      */
     public record TokenInfo(
             long id,
@@ -44,7 +54,18 @@ public final class TokenStore {
             boolean rotationPending,
             @Nullable Instant lastConnectedAt,
             boolean officeExists,
-            boolean suspended) {}
+            boolean suspended,
+            boolean paused) {}
+
+    private record ListedToken(
+            TokenInfo info,
+            String key,
+            String hash,
+            @Nullable String officeIdentity) {
+        boolean isBlocked() {
+            return info.suspended() || info.paused();
+        }
+    }
 
     public TokenStore(Source source) {
         this.source = source;
@@ -53,10 +74,9 @@ public final class TokenStore {
 
     /** Creates a token for the row of {@code offices} with key {@code officeId}. Its other tokens stay valid. */
     public Token createToken(Table offices, String officeId) throws SQLException {
-        String canonicalId = resolveOfficeId(offices, officeId);
-        try (Connection connection = source.getConnection()) {
-            return insertTokens(connection, List.of(canonicalId)).getFirst();
-        }
+        // After the tracking, so that the id has the spelling of its identity.
+        OfficeTracking.trackPresent(source);
+        return insertTokens(List.of(resolveOfficeId(offices, officeId))).getFirst();
     }
 
     /** Returns the text form of the key of {@code offices} that equals {@code officeId}. */
@@ -77,73 +97,171 @@ public final class TokenStore {
     /** Creates a token for each row of {@code offices}, unless {@code findToken} has a valid, unsuspended one for its id. */
     public List<Token> createMissingTokens(Table offices, Function<String, Optional<Token>> findToken)
             throws SQLException {
+        OfficeTracking.trackPresent(source);
+        List<String> officeIds;
         try (Connection connection = source.getConnection()) {
-            Set<String> activeHashes = Set.copyOf(Sql.queryRows(
-                    connection, Sql.getResource(TokenStore.class, "list-active-secrets.sql"), row -> row.getString(1)));
-            List<String> officeIds = listOfficeIds(connection, offices).stream()
+            Set<String> activeHashes = readTokens(ControlLog.open(connection), null).stream()
+                    .filter(token -> !token.isBlocked())
+                    .map(ListedToken::hash)
+                    .collect(Collectors.toSet());
+            officeIds = listOfficeIds(connection, offices).stream()
                     .filter(id -> findToken
                             .apply(id)
                             .filter(token -> token.officeId().equals(id)
                                     && activeHashes.contains(Token.computeDigest(token.getSecretBytes())))
                             .isEmpty())
                     .toList();
-            return insertTokens(connection, officeIds);
         }
+        return insertTokens(officeIds);
     }
 
     public List<TokenInfo> listTokens() throws SQLException {
         try (Connection connection = source.getConnection()) {
-            return Sql.queryRows(
-                    connection,
-                    Sql.getResource(TokenStore.class, "list-tokens.sql"),
-                    row -> new TokenInfo(
-                            row.getLong(1),
-                            row.getString(2),
-                            row.getTimestamp(3).toInstant(),
-                            row.getBoolean(4),
-                            row.getObject(5) == null
-                                    ? null
-                                    : row.getTimestamp(5).toInstant(),
-                            row.getBoolean(6),
-                            row.getBoolean(7)),
-                    SecurityStore.readSettings(connection).getFingerprint());
+            return readTokens(ControlLog.open(connection), null).stream()
+                    .map(ListedToken::info)
+                    .toList();
         }
     }
 
     /** Revokes the token with {@link TokenInfo#id}, and returns the number of revoked tokens. */
     public int revokeToken(long id) throws SQLException {
-        return security.executeUpdate(Sql.getResource(TokenStore.class, "revoke-token.sql"), id);
+        return security.runLocked(log -> {
+            Optional<ControlEntry> token = log.findToken(id);
+            log.appendEntries(token.map(ControlEntry::createRevocation).stream().toList());
+            return token.isPresent() ? 1 : 0;
+        });
     }
 
-    /** Revokes every token of an office, and returns their number. */
+    /** Revokes every token of an office, also any that a restore has taken from the source, and returns the number of the others. */
     public int revokeOfficeTokens(String officeId) throws SQLException {
-        String sql = Sql.getResource(TokenStore.class, "revoke-office-tokens.sql");
-        try (Connection connection = source.getConnection()) {
-            return CredentialTables.runLocked(connection, () -> Sql.executeUpdate(connection, sql, officeId));
-        }
+        return security.runLocked(log -> {
+            List<ControlEntry> entries = log.readEntries(ControlEntry.TOKEN, officeId).stream()
+                    .map(ControlEntry::createRevocation)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            entries.add(ControlEntry.create(
+                    generateKey(), ControlEntry.OFFICE_REVOCATION, ControlEntry.FINAL_VERSION, officeId, Map.of()));
+            log.appendEntries(entries);
+            return entries.size() - 1;
+        });
     }
 
-    /** Ends the suspension of the tokens of {@code officeIds}, and returns their number. */
-    public int reinstateOfficeTokens(String... officeIds) throws SQLException {
-        return security.executeUpdate(REINSTATE_TOKENS, (Object) officeIds);
+    /** Declares that the suspended and paused tokens of {@code officeId} belong to the row that has the id, and returns their number. */
+    public int reinstateOfficeTokens(String officeId) throws SQLException {
+        return reinstateTokens(officeId);
     }
 
-    /** As {@link #reinstateOfficeTokens}, for each row of {@code offices}. */
-    public int reinstateAllTokens(Table offices) throws SQLException {
-        try (Connection connection = source.getConnection()) {
-            String[] officeIds = listOfficeIds(connection, offices).toArray(String[]::new);
-            return Sql.executeUpdate(connection, REINSTATE_TOKENS, (Object) officeIds);
-        }
+    /** As {@link #reinstateOfficeTokens}, for each office that has no other token. One that has may be another branch. */
+    public int reinstateAllTokens() throws SQLException {
+        return reinstateTokens(null);
+    }
+
+    /** Declares that the paused tokens of {@code officeId} belong to a closed branch, so that they empty it, and returns their number. */
+    public int suspendOfficeTokens(String officeId) throws SQLException {
+        return security.runLocked(log -> appendBindings(
+                log,
+                readTokens(log, officeId).stream()
+                        .filter(token -> token.info().paused())
+                        .toList(),
+                true));
     }
 
     /** Makes relays replace the secrets of an office's tokens when it is next connected, and returns their number. */
     public int rotateOfficeTokens(String officeId) throws SQLException {
-        return security.executeUpdate(ROTATE_TOKENS, officeId);
+        return rotateTokens(officeId);
     }
 
     /** As {@link #rotateOfficeTokens}, for every office. */
     public int rotateAllTokens() throws SQLException {
-        return security.executeUpdate(ROTATE_TOKENS, (Object) null);
+        return rotateTokens(null);
+    }
+
+    private int rotateTokens(@Nullable String officeId) throws SQLException {
+        return security.runLocked(log -> {
+            Map<String, StoredToken.Rotation> rotations = log.readEntries(ControlEntry.ROTATION, officeId).stream()
+                    .collect(
+                            Collectors.toMap(ControlEntry::key, entry -> entry.parseValue(StoredToken.Rotation.class)));
+            List<ControlEntry> tokens = log.readEntries(ControlEntry.TOKEN, officeId);
+            log.appendEntries(tokens.stream()
+                    .filter(token -> !token.parseValue(StoredToken.class)
+                            .awaitsRotation(rotations.get(StoredToken.Rotation.formatKey(token.key()))))
+                    .map(token -> ControlEntry.create(
+                            StoredToken.Rotation.formatKey(token.key()),
+                            ControlEntry.ROTATION,
+                            ControlEntry.NEXT_VERSION,
+                            token.officeId(),
+                            new StoredToken.Rotation(generateKey())))
+                    .toList());
+            return tokens.size();
+        });
+    }
+
+    private int reinstateTokens(@Nullable String officeId) throws SQLException {
+        OfficeTracking.tryTrackPresent(source);
+        return security.runLocked(log -> {
+            List<ListedToken> tokens = readTokens(log, officeId);
+            if (log.isFormat6()) {
+                return Sql.executeUpdate(
+                        log.getConnection(),
+                        Sql.getResource(TokenStore.class, "format-6-reinstate-tokens.sql"),
+                        (Object) tokens.stream()
+                                .filter(token ->
+                                        officeId != null || token.info().officeExists())
+                                .map(token -> token.info().officeId())
+                                .toArray(String[]::new));
+            }
+            Set<String> servedIds = tokens.stream()
+                    .filter(token -> officeId == null && !token.isBlocked())
+                    .map(token -> token.info().officeId())
+                    .collect(Collectors.toSet());
+            return appendBindings(
+                    log,
+                    tokens.stream()
+                            .filter(token -> token.isBlocked()
+                                    && token.info().officeExists()
+                                    && !servedIds.contains(token.info().officeId()))
+                            .toList(),
+                    false);
+        });
+    }
+
+    private static int appendBindings(ControlLog log, List<ListedToken> tokens, boolean suspended) throws SQLException {
+        log.appendEntries(tokens.stream()
+                .map(token -> ControlEntry.create(
+                        StoredToken.Binding.formatKey(token.key()),
+                        ControlEntry.BINDING,
+                        ControlEntry.NEXT_VERSION,
+                        token.info().officeId(),
+                        new StoredToken.Binding(Objects.requireNonNull(token.officeIdentity()), suspended)))
+                .toList());
+        return tokens.size();
+    }
+
+    private static List<ListedToken> readTokens(ControlLog log, @Nullable String officeId) throws SQLException {
+        return Sql.queryRows(
+                log.getConnection(),
+                log.expandQuery(Sql.getResource(TokenStore.class, "list-tokens.sql")),
+                row -> new ListedToken(
+                        new TokenInfo(
+                                row.getLong(1),
+                                row.getString(2),
+                                Instant.EPOCH.plus(row.getLong(3), ChronoUnit.MICROS),
+                                row.getBoolean(4),
+                                row.getObject(5) == null
+                                        ? null
+                                        : row.getTimestamp(5).toInstant(),
+                                row.getBoolean(6),
+                                row.getBoolean(7),
+                                row.getBoolean(8)),
+                        row.getString(9),
+                        row.getString(10),
+                        row.getString(11)),
+                SecurityStore.readSettings(log).getFingerprint(),
+                TimeUnit.MICROSECONDS.convert(OfficeIdentity.CLOSING_DELAY),
+                officeId);
+    }
+
+    private static String generateKey() {
+        return UUID.randomUUID().toString();
     }
 
     private static List<String> listOfficeIds(Connection connection, Table offices) throws SQLException {
@@ -164,30 +282,48 @@ public final class TokenStore {
         Map<String, String> spellings = new HashMap<>();
         Sql.queryRows(
                         connection,
-                        Sql.getResource(TokenStore.class, "list-stored-office-ids.sql"),
+                        ControlLog.open(connection)
+                                .expandQuery(Sql.getResource(TokenStore.class, "list-stored-office-ids.sql")),
                         row -> row.getString(1))
                 .forEach(id -> spellings.putIfAbsent(foldCase.apply(id), id));
         return id -> spellings.getOrDefault(foldCase.apply(id), id);
     }
 
-    private static List<Token> insertTokens(Connection connection, List<String> officeIds) throws SQLException {
-        return CredentialTables.runLocked(connection, () -> {
-            Sql.executeUpdate(connection, Sql.getResource(TokenStore.class, "advance-token-ids.sql"));
-            SecuritySettings settings = SecurityStore.readSettings(connection);
-            String fingerprint = settings.getFingerprint();
-            List<Token> tokens = officeIds.stream()
-                    .map(id -> new Token(id, settings.installationId(), SecurityStore.generateSecret(), fingerprint))
-                    .toList();
-            Sql.executeUpdate(
-                    connection,
-                    Sql.getResource(TokenStore.class, "insert-tokens.sql"),
-                    fingerprint,
-                    officeIds.toArray(String[]::new),
-                    tokens.stream()
-                            .map(token -> Token.computeDigest(token.getSecretBytes()))
-                            .toArray(String[]::new));
-            return tokens;
-        });
+    private List<Token> insertTokens(List<String> officeIds) throws SQLException {
+        List<Token> tokens = new ArrayList<>();
+        try (Connection connection = source.getConnection()) {
+            ControlLog log = ControlLog.open(connection);
+            Map<String, OfficeIdentity> offices =
+                    log.readEntries(ControlEntry.OFFICE, officeIds.size() == 1 ? officeIds.getFirst() : null).stream()
+                            .collect(Collectors.toMap(
+                                    ControlEntry::officeId, entry -> entry.parseValue(OfficeIdentity.class)));
+            log.runLocked(() -> {
+                SecuritySettings settings = SecurityStore.readSettings(log);
+                String fingerprint = settings.getFingerprint();
+                long nowMicros = Sql.queryLong(connection, "SELECT slicerelay.to_micros(now())");
+                List<ControlEntry> entries = new ArrayList<>();
+                for (String officeId : officeIds) {
+                    Token token =
+                            new Token(officeId, settings.installationId(), SecurityStore.generateSecret(), fingerprint);
+                    String identity = log.isFormat6() ? null : getIdentity(offices.get(officeId), officeId);
+                    String hash = Token.computeDigest(token.getSecretBytes());
+                    tokens.add(token);
+                    entries.add(new StoredToken(nowMicros, identity, 0, hash, fingerprint, null, null, null, null)
+                            .toEntry(generateKey(), officeId));
+                }
+                log.appendEntries(entries);
+                return true;
+            });
+        }
+        return tokens;
+    }
+
+    private static String getIdentity(@Nullable OfficeIdentity office, String officeId) {
+        if (office == null || !office.hasRow()) {
+            throw new ConfigurationException(
+                    "the row of office '" + officeId + "' was inserted while this command ran; repeat the command");
+        }
+        return office.identity();
     }
 
     /** Compares in the key's type, so that {@code 007} finds office 7. */

@@ -16,7 +16,9 @@ public final class Migrations {
             new Migration(6, "capture"),
             new Migration(6, "activation"),
             new Migration(6, "security"),
-            new Migration(6, "state"));
+            new Migration(6, "state"),
+            new Migration(6, "offices"),
+            new Migration(7, "control"));
 
     private Migrations() {}
 
@@ -26,6 +28,12 @@ public final class Migrations {
                 .filter(migration -> migration.version() > version)
                 .map(migration -> Sql.getResource(
                         Migrations.class, "migrations/" + migration.version() + "/" + migration.name() + ".sql"))
+                .map(script -> script.replace("{format_6_entries}", getFormat6Entries()))
                 .toList();
+    }
+
+    /** Returns a query that presents the tables of format 6 as entries of the control log. */
+    public static String getFormat6Entries() {
+        return Sql.getResource(Migrations.class, "migrations/6/control-entries.sql");
     }
 }

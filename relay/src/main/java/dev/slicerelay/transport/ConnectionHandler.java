@@ -4,6 +4,7 @@ import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
 import dev.slicerelay.security.Authenticator;
@@ -12,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     /** The user event after which an office's token is checked again. */
     static final Object CREDENTIALS_CHANGED = new Object();
+
+    /** The office id that the connection has claimed. */
+    static final AttributeKey<String> OFFICE_ID = AttributeKey.valueOf("officeId");
 
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
@@ -145,21 +150,18 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         if (!link.isOpen()) {
             return;
         }
+        // Before the lookup, so that every later change of the office's entries reaches this connection.
+        channel.attr(OFFICE_ID).set(hello.officeId());
         OfficeAccess candidate = authenticator.createAccess(
                 hello, channel.attr(CertificateSelector.FINGERPRINT).get());
         grant = candidate.findGrant().orElse(null);
-        if (grant == null && authenticator.isIncomplete(hello.officeId())) {
-            link.rejectConnection(
-                    Reason.UNAVAILABLE,
-                    "the token is unknown, and the source has lost tokens; 'slicerelay accept-history' restores them");
-            return;
-        } else if (grant == null
-                && sessions.mayHaveLostPosition(hello)
-                && !authenticator.hasRevokedOffice(hello.officeId())) {
+        if (grant == null
+                && !hello.report().position().equals(Position.NONE)
+                && authenticator.mayBeLost(hello, sessions.mayHaveLostPosition(hello))) {
             // A relay that has yet to start may remember the token.
             link.rejectConnection(
                     Reason.UNAVAILABLE,
-                    "the token is unknown, and the source may have lost it; after a restore, start every relay and run 'slicerelay accept-history'");
+                    "the token is unknown, and the source may have lost it; after a restore, start every relay with its old directory, or else create a new token and restart the office");
             return;
         } else if (grant == null) {
             rejectCredential(fresh);
@@ -199,7 +201,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
                     .ifPresent(token -> link.sendAndFlush(new Message.NewToken(token.formatLine())));
         } else {
             link.rejectConnection(
-                    Reason.UNAVAILABLE, "the office was removed or added, or its token was reinstated or restored");
+                    Reason.UNAVAILABLE,
+                    "the office was removed or added, its row was replaced, or its token was reinstated or restored");
         }
     }
 

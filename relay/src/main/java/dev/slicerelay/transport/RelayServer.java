@@ -20,7 +20,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -39,9 +38,6 @@ public final class RelayServer implements AutoCloseable {
      * and the other offices wait for retransmission timeouts (journal/fleet.md).
      */
     private static final int SEND_BUFFER_BYTES = 192 * 1024;
-
-    /** Each attempt waits for the source for one second. */
-    private static final int MAX_REFRESH_ATTEMPTS = 10;
 
     private final Authenticator authenticator;
     private final EventLoopGroup eventLoops;
@@ -65,8 +61,12 @@ public final class RelayServer implements AutoCloseable {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 processorCount, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
         connections = new DefaultChannelGroup(eventLoops.next());
-        authenticator.addChangeListener(() -> connections.forEach(
-                channel -> channel.pipeline().fireUserEventTriggered(ConnectionHandler.CREDENTIALS_CHANGED)));
+        authenticator.addChangeListener(isAffected -> connections.forEach(channel -> {
+            String officeId = channel.attr(ConnectionHandler.OFFICE_ID).get();
+            if (officeId != null && isAffected.test(officeId)) {
+                channel.pipeline().fireUserEventTriggered(ConnectionHandler.CREDENTIALS_CHANGED);
+            }
+        }));
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
@@ -114,16 +114,12 @@ public final class RelayServer implements AutoCloseable {
 
     /** Reads the credentials and closes each connection whose grant has changed. Returns false if the source does not answer. */
     public boolean refreshAccess() {
-        for (int attempt = 0; attempt < MAX_REFRESH_ATTEMPTS; attempt++) {
-            CompletableFuture<Boolean> isFresh = new CompletableFuture<>();
-            authenticator.requestRefresh(Runnable::run, isFresh::complete);
-            if (isFresh.join()) {
-                // The change listener has queued its events before these tasks.
-                eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
-                return true;
-            }
+        if (!authenticator.awaitRefresh()) {
+            return false;
         }
-        return false;
+        // The change listener has queued its events before these tasks.
+        eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+        return true;
     }
 
     public int getPort() {

@@ -6,9 +6,9 @@ BEGIN
         accepting_server_started_at = pg_postmaster_start_time(), rules_revision = rules_revision + 1, restore_seen_at_state = NULL;
     UPDATE slicerelay.epoch SET superseded = true WHERE NOT superseded;
     UPDATE slicerelay.lost_lineage SET superseded = true WHERE NOT superseded;
-    -- In this transaction, so that relays check the lost tokens before they deliver the new history. See restore-tokens.sql.
+    -- On format 6, this makes relays of release 0.3.0 return the tokens that the source has lost.
     IF to_regclass('slicerelay.security') IS NOT NULL THEN
-        UPDATE slicerelay.security SET restore_request = gen_random_uuid(), revision = DEFAULT;
+        UPDATE slicerelay.security SET restore_request = gen_random_uuid(), restore_pending = false, revision = DEFAULT;
     END IF;
     -- After a dump and restore, the stored transaction ids and object ids belong to another cluster.
     IF (SELECT origin <> slicerelay.get_origin() FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) THEN

@@ -1,5 +1,5 @@
--- Stores a catalog state with its first horizon, and starts an epoch after a restart of the server or an accept-history. COMMIT is
--- sent in the same round trip, so a paused client never holds the horizon number.
+-- Stores a catalog state with its first horizon, and starts an epoch after a restart of the server or an accept-history. The caller
+-- sends COMMIT in the same round trip, so a paused client never holds the horizon number.
 WITH current_epoch AS (
     SELECT id FROM (SELECT * FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) latest
     WHERE server_started_at = pg_postmaster_start_time() AND NOT slicerelay.is_superseded(id)
@@ -28,6 +28,4 @@ WITH current_epoch AS (
         IS DISTINCT FROM (input.bindings, input.active_rules, input.active_bindings, input.pending_definition, NULL)
 )
 INSERT INTO slicerelay.horizon (number, epoch, catalog_state)
-SELECT number, (TABLE current_epoch UNION ALL TABLE new_epoch), number FROM input;
-DO $$ BEGIN PERFORM slicerelay.record_office_table(); END $$;
-COMMIT
+SELECT number, (TABLE current_epoch UNION ALL TABLE new_epoch), number FROM input

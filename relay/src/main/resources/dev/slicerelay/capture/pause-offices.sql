@@ -1,6 +1,3 @@
-INSERT INTO slicerelay.pause_command (paused, office_id, revision)
-SELECT DISTINCT ?::boolean, unnest(?::text[]), pause_revision FROM slicerelay.installation
-ON CONFLICT (office_id) DO UPDATE SET paused = excluded.paused, revision = excluded.revision;
 INSERT INTO slicerelay.office_pause AS stored (paused, office_id) SELECT DISTINCT ?::boolean, unnest(?::text[])
 ON CONFLICT (office_id) DO UPDATE SET paused = excluded.paused, removal = '',
     resume_horizon = CASE WHEN stored.removal = '' THEN stored.resume_horizon ELSE (SELECT max(number) + 1 FROM slicerelay.horizon) END,

@@ -1,5 +1,4 @@
--- The office ids that the schema stores, with those of valid tokens first.
-SELECT office_id, 1 AS priority FROM slicerelay.credential
-UNION SELECT office_id, 2 FROM slicerelay.office_pause
-UNION SELECT office_id, 3 FROM slicerelay.revocation WHERE office_id IS NOT NULL
+-- The office ids that the schema stores, with those of tracked offices and valid tokens first.
+SELECT office_id, CASE kind WHEN 'office' THEN 1 WHEN 'token' THEN 2 ELSE 4 END AS priority FROM {entries} entry WHERE office_id IS NOT NULL
+UNION SELECT office_id, 3 FROM slicerelay.office_pause
 ORDER BY priority, office_id

@@ -13,6 +13,7 @@ import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.RelayControl;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
@@ -248,9 +249,9 @@ final class StatePublisherTest {
     void commandFollowsAnOfficeThatMovesToAnotherRelay() throws Exception {
         publisher.close();
         FakeRelay nextRelay = new FakeRelay();
-        try (Authenticator authenticator = Authenticator.start(source, credentialDirectory);
-                RelayServer server = startServer(authenticator, relay);
-                RelayServer nextServer = startServer(authenticator, nextRelay);
+        try (RelayControl control = RelayControl.start(source, credentialDirectory);
+                RelayServer server = startServer(control.authenticator(), relay);
+                RelayServer nextServer = startServer(control.authenticator(), nextRelay);
                 StatePublisher previous = new StatePublisher(source, new Endpoint("127.0.0.1", server.getPort()));
                 StatePublisher next = new StatePublisher(source, new Endpoint("127.0.0.1", nextServer.getPort()))) {
             previous.start(relay);

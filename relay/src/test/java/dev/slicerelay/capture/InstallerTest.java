@@ -110,9 +110,6 @@ class InstallerTest {
             database.execute("""
                     UPDATE unit SET name = 'unread' WHERE id = 1;
                     ALTER TABLE slicerelay.office_pause DROP resume_table_ids;
-                    ALTER TABLE slicerelay.office_table DROP default_column_ids;
-                    ALTER TABLE slicerelay.office_layout DROP first_horizon, DROP end_horizon, ADD PRIMARY KEY (relation, field_count);
-                    ALTER TABLE slicerelay.office_row DROP omitted_horizon, DROP required_similarity, DROP next_id;
                     DROP FUNCTION slicerelay.list_limited_tables;
                     INSERT INTO slicerelay.office_pause (office_id, paused) VALUES ('2', true);
                     UPDATE slicerelay.installation SET format_version = 5""");

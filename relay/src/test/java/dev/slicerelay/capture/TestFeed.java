@@ -7,6 +7,9 @@ import static org.awaitility.Awaitility.await;
 import dev.slicerelay.capture.feed.JournalReader;
 import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.capture.feed.RecordDecoder;
+import dev.slicerelay.control.ControlReplica;
+import dev.slicerelay.control.KnownPolicy;
+import dev.slicerelay.control.SourceControlPlane;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
@@ -17,6 +20,7 @@ import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.TemporaryDirectory;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -39,12 +43,24 @@ public final class TestFeed implements AutoCloseable {
     public final RecordingSink sink = new RecordingSink();
     public final Source source;
     private final PostgresFeedSource.Options options;
+    private final TemporaryDirectory controlDirectory = TemporaryDirectory.create("control");
+    private final ControlReplica control;
     private FeedThread feed;
 
     public TestFeed(Database database, Duration retention) {
         source = Source.open(database.jdbcUrl());
+        control = new ControlReplica(new SourceControlPlane(source), controlDirectory.path(), _ -> List.of());
         options = new PostgresFeedSource.Options(
-                UUID.randomUUID().toString(), retention, Path.of(System.getProperty("java.io.tmpdir")), null);
+                UUID.randomUUID().toString(),
+                retention,
+                Path.of(System.getProperty("java.io.tmpdir")),
+                null,
+                KnownPolicy.follow(control));
+        try {
+            control.start();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
         feed = new FeedThread(source, sink, options);
         feed.start();
     }
@@ -204,6 +220,8 @@ public final class TestFeed implements AutoCloseable {
     @Override
     public void close() {
         feed.close();
+        control.close();
         source.close();
+        controlDirectory.close();
     }
 }

@@ -10,6 +10,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.RelayControl;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Ports;
 import dev.slicerelay.testkit.PostgresServer;
@@ -48,6 +49,8 @@ final class ConsoleServerTest {
     private final Source source;
 
     @AutoClose
+    private final RelayControl control;
+
     private final Authenticator authenticator;
 
     @AutoClose
@@ -58,7 +61,8 @@ final class ConsoleServerTest {
 
     ConsoleServerTest() throws SQLException {
         source = FakeRelay.installSource(PostgresServer.getShared().createDatabase());
-        authenticator = Authenticator.start(source, credentialDirectory);
+        control = RelayControl.start(source, credentialDirectory);
+        authenticator = control.authenticator();
         authorization = "Bearer " + authenticator.getSettings().adminPassword();
         relay.setSession(
                 Position.NONE,

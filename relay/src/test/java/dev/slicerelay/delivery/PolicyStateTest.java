@@ -11,12 +11,7 @@ final class PolicyStateTest {
     @Test
     void resumeOfARemovalCountsOnceIfNoHorizonHadItsPause() {
         DeliveryPolicy resumed = new DeliveryPolicy(
-                false,
-                Map.of("1", new DeliveryPolicy.OfficePause(false, 1, 3, 5, Set.of(), "")),
-                Map.of(),
-                Set.of(),
-                Set.of(),
-                DeliveryPolicy.UNRESTRICTED.commands());
+                false, Map.of("1", new DeliveryPolicy.OfficePause(false, 1, 3, 5, Set.of(), "")), Map.of(), Set.of());
 
         PolicyState state = PolicyState.fromPolicy(DeliveryPolicy.UNRESTRICTED)
                 .withPolicy(resumed, 6)

@@ -9,8 +9,6 @@ import dev.slicerelay.capture.Installer;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
 import java.sql.SQLException;
-import java.time.Duration;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,53 +106,13 @@ final class OfficeIdGuardTest {
     }
 
     @Test
-    void acceptsKeyOnceRelaysKnowOfRevocation() throws SQLException {
+    void acceptsKeyAfterRevocation() throws SQLException {
         createToken(NUMBERED_BRANCHES, "2");
         fixture.executeScript(ADD_SURROGATE_KEY);
-        long startNanos = System.nanoTime();
+
         new TokenStore(fixture.getSource()).revokeOfficeTokens("2");
 
-        Awaitility.await()
-                .atMost(Duration.ofSeconds(60))
-                .ignoreException(RulesException.class)
-                .until(() -> compileInstalledRules().getOfficeIdColumn().name().equals("number"));
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(3));
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ALTER TABLE branch ALTER id TYPE int USING id + 1",
-                "ALTER TABLE branch ALTER id TYPE bigint USING id + 1",
-                SWAP_TABLE + "SELECT id + 1 FROM old"
-            })
-    void refusesShiftedIdsOfRowsWithoutOtherValues(String migration) throws SQLException {
-        createToken("INSERT INTO branch VALUES (1), (2)", "2");
-        fixture.executeScript(migration);
-
-        assertThatThrownBy(this::compileInstalledRules).hasMessageContaining("offices [2] may denote other rows");
-        assertThatThrownBy(this::runInit).hasMessageContaining("offices [2] may denote other rows");
-
-        assertThat(new TokenStore(fixture.getSource()).reinstateOfficeTokens("2"))
-                .isOne();
-        runInit();
-        fixture.executeScript("ALTER TABLE branch ALTER id TYPE bigint USING id - 1");
-        assertThatThrownBy(this::compileInstalledRules).hasMessageContaining("offices [2] may denote other rows");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ALTER TABLE branch ALTER id TYPE int USING 4 - id",
-                "ALTER TABLE branch RENAME city TO town; ALTER TABLE branch ALTER id TYPE text USING 4 - id",
-                SWAP_TABLE + "SELECT 4 - id, city FROM old"
-            })
-    void refusesPermutedIds(String migration) throws SQLException {
-        createToken(NAMED_BRANCHES, "1");
-        new TokenStore(fixture.getSource()).createToken(compileInstalledRules().getOfficesTable(), "2");
-        fixture.executeScript(migration);
-
-        assertThatThrownBy(this::compileInstalledRules).hasMessageContaining("offices [1] may denote other rows");
+        assertThat(compileInstalledRules().getOfficeIdColumn().name()).isEqualTo("number");
     }
 
     @ParameterizedTest

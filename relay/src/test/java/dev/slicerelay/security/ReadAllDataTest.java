@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** What a member of {@code pg_read_all_data} can read from the schema {@code slicerelay}. */
 class ReadAllDataTest {
     private static final List<String> HIDDEN_RELATIONS =
-            List.of("security", "tls_identity", "credential", "journal_0", "journal", "exception_page");
+            List.of("control_entry", "office_values", "journal_0", "journal", "exception_page");
 
     @Test
     void seesNoSecretAndNoSourceRow() throws SQLException {
@@ -58,6 +58,6 @@ class ReadAllDataTest {
                         analyst.queryRows(
                                 "SELECT attname FROM pg_statistic JOIN pg_attribute ON attrelid = starelid AND attnum = staattnum"))
                 .contains("stripe")
-                .doesNotContain("private_key", "command_secret", "admin_password", "new_row", "old_row", "entries");
+                .doesNotContain("value", "hashes", "new_row", "old_row", "entries");
     }
 }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -68,7 +69,7 @@ class AuthenticationTest {
     @Test
     void unknownTokenIsRetriableWhileCredentialsAreUnreadable() throws Exception {
         FrameSocket session = relay.openSession(token);
-        relay.database.execute("ALTER TABLE slicerelay.security RENAME TO unreadable");
+        relay.database.execute("ALTER TABLE slicerelay.control_head RENAME TO unreadable");
         Token unknown = new Token("2", 0, "00".repeat(Token.SECRET_BYTES), token.fingerprint());
         assertRejected(relay.sendHello(unknown), Reason.UNAVAILABLE);
         assertSessionOpen(session);
@@ -77,7 +78,7 @@ class AuthenticationTest {
     @Test
     void readyRelayEndsSessionsWhenItCannotReadRevocations() throws Exception {
         FrameSocket session = relay.openSession(token);
-        relay.database.execute("ALTER TABLE slicerelay.security RENAME TO unreadable");
+        relay.database.execute("ALTER TABLE slicerelay.control_head RENAME TO unreadable");
         Message.Rejection rejection = (Message.Rejection) session.readMessage(3 * TIMEOUT_MILLIS);
         assertThat(rejection.reason()).isEqualTo(Reason.UNAVAILABLE);
     }
@@ -146,26 +147,14 @@ class AuthenticationTest {
     }
 
     @Test
-    void createsTokensAndCertificatesDespiteStaleSequences() throws Exception {
-        relay.security.rotateCertificate();
-        relay.database.execute(
-                "ALTER TABLE slicerelay.credential ALTER id RESTART; ALTER TABLE slicerelay.tls_identity ALTER generation RESTART");
-
-        String fingerprint = relay.security.rotateCertificate();
-
-        assertThat(relay.createToken("2").fingerprint()).isEqualTo(fingerprint);
-        assertThat(relay.tokens.listTokens()).map(TokenStore.TokenInfo::id).containsExactly(1L, 2L);
-    }
-
-    @Test
     void sourceStoresNoOfficeSecretAndIgnoresDefaultPrivileges() {
-        assertThat(relay.database.queryRows("TABLE slicerelay.credential"))
+        assertThat(relay.database.queryRows("SELECT * FROM slicerelay.control_entry WHERE kind = 'token'"))
                 .singleElement()
                 .asString()
                 .doesNotContain(token.secret());
         assertThat(relay.database.queryRows("SELECT has_table_privilege('public', oid, 'SELECT')::text FROM pg_class"
-                        + " WHERE relname IN ('security', 'tls_identity', 'credential', 'revocation')"))
-                .containsExactly("false", "false", "false", "false");
+                        + " WHERE relname = 'control_entry'"))
+                .containsExactly("false");
     }
 
     private static Token readReplacement(FrameSocket session) throws IOException {
@@ -178,9 +167,8 @@ class AuthenticationTest {
     }
 
     private void waitForRotation() {
-        Polling.waitUntil(
-                "no pending rotation",
-                TIMEOUT,
-                () -> relay.database.queryLong("SELECT count(rotation_nonce) FROM slicerelay.credential") == 0);
+        Awaitility.await()
+                .atMost(TIMEOUT)
+                .until(() -> relay.tokens.listTokens().stream().noneMatch(TokenStore.TokenInfo::rotationPending));
     }
 }

@@ -18,7 +18,7 @@ import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.TlsClient;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.rules.RulesFile;
-import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.RelayControl;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;
@@ -59,7 +59,7 @@ final class ServerFixture implements AutoCloseable {
 
     private final TemporaryDirectory directory = TemporaryDirectory.create("credentials");
     private final Source source;
-    private final Authenticator authenticator;
+    private final RelayControl control;
     private final RelayServer server;
     private final List<Closeable> clients = new ArrayList<>();
 
@@ -77,10 +77,10 @@ final class ServerFixture implements AutoCloseable {
         security = new SecurityStore(source);
         security.initialize();
         tokens = new TokenStore(source);
-        authenticator = Authenticator.start(source, directory.path());
+        control = RelayControl.start(source, directory.path());
         server = new RelayServer(
                 new Endpoint("127.0.0.1", 0),
-                authenticator,
+                control.authenticator(),
                 new EchoAcceptor(),
                 (json, parts) -> adminHandler.handleRequest(json, parts),
                 pending,
@@ -150,7 +150,7 @@ final class ServerFixture implements AutoCloseable {
             client.close();
         }
         server.close();
-        authenticator.close();
+        control.close();
         source.close();
         directory.close();
     }

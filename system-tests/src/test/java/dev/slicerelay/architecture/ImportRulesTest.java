@@ -22,6 +22,7 @@ class ImportRulesTest {
                 "model",
                 "protocol",
                 "source",
+                "control",
                 "rules",
                 "capture",
                 "store",

@@ -73,13 +73,14 @@ class CredentialRestoreTest {
             Polling.waitUntil(
                     "the revocation at the new primary",
                     TIMEOUT,
-                    () -> promoted.queryLong("SELECT count(*) FROM slicerelay.credential") == 2);
+                    () -> promoted.queryLong("SELECT count(*) FROM slicerelay.control_entry WHERE kind = 'token'")
+                            == 2);
             relay.kill();
         }
     }
 
     @Test
-    void acceptHistoryRestoresRotationsAndNewTokensButNoRevokedToken() {
+    void relayReturnsRotationsAndNewTokensButNoRevokedToken() {
         createBackup();
         RelayProcess relay = cluster.startRelay();
         OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -93,7 +94,7 @@ class CredentialRestoreTest {
         restoreBackup();
         runCommand("token", "revoke", "--office", "3");
         relay.start();
-        awaitReportedLoss();
+        awaitReturnedEntries();
         runCommand("accept-history");
 
         assertThat(runCommand("certificate", "show")).contains(rotatedToken.fingerprint());
@@ -128,8 +129,29 @@ class CredentialRestoreTest {
 
         assertThat(office.readLog()).doesNotContain("revoked");
         informed.start();
-        awaitReportedLoss();
+        awaitReturnedEntries();
         runCommand("accept-history");
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void officeOutlastsRestoreThatLosesOnlyItsRotation() {
+        RelayProcess informed = cluster.startRelay();
+        RelayProcess uninformed = cluster.startRelay();
+        fixture.allowWarning(FaultWarnings.LOST_RELAY + "|the token is unknown");
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        uninformed.kill();
+        source.execute("CREATE TABLE backup AS TABLE slicerelay.control_entry");
+        rotateToken(office);
+        informed.kill();
+        source.execute("TRUNCATE slicerelay.control_entry; INSERT INTO slicerelay.control_entry TABLE backup");
+
+        uninformed.start();
+        Polling.waitUntil("the refusal", TIMEOUT, () -> office.readLog().contains("the token is unknown"));
+
+        informed.start();
+        source.execute("UPDATE customer SET name = 'after the restore'");
         fixture.awaitExactSlices();
     }
 
@@ -177,7 +199,7 @@ class CredentialRestoreTest {
         Token rotatedToken = rotateCredentials(office);
         office.stop();
         restoreBackup();
-        awaitReportedLoss();
+        awaitReturnedEntries();
 
         runCommand("accept-history", "--new-installation");
         cluster.createAllTokens();
@@ -193,7 +215,7 @@ class CredentialRestoreTest {
         assertThat(stagingToken.fingerprint()).isNotIn(firstToken.fingerprint(), rotatedToken.fingerprint());
         assertThat(runCommand("console-password")).isNotEqualTo(password);
         assertThat(fixture.readJson("token", "list")).hasSize(3);
-        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.tls_identity"))
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.control_entry WHERE kind = 'certificate'"))
                 .isOne();
     }
 
@@ -209,10 +231,10 @@ class CredentialRestoreTest {
         fixture.awaitExactSlices();
 
         restoreBackup();
-        awaitReportedLoss();
+        awaitReturnedEntries();
 
         assertThat(runCommand("certificate", "show")).contains(rotatedToken.fingerprint());
-        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.tls_identity"))
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.control_entry WHERE kind = 'certificate'"))
                 .isOne();
         runCommand("accept-history");
         fixture.awaitExactSlices();
@@ -228,9 +250,9 @@ class CredentialRestoreTest {
         cluster.waitForOffices(cluster.getOffices());
         office.stop();
         restoreBackup();
-        awaitReportedLoss();
+        awaitReturnedEntries();
 
-        assertThat(runCommand("token", "revoke", "--office", "9")).contains("that the source has lost");
+        assertThat(runCommand("token", "revoke", "--office", "9")).contains("Revoked 1 token");
         runCommand("accept-history");
 
         assertThat(fixture.readJson("token", "list"))
@@ -239,7 +261,7 @@ class CredentialRestoreTest {
     }
 
     @Test
-    void tokenOfNewBranchIsSuspendedIfRestoreReturnsItsIdToTheEarlierBranch() {
+    void tokenOfNewBranchIsPausedIfRestoreReturnsItsIdToTheEarlierBranch() {
         source.execute("ALTER TABLE branch ADD city text; UPDATE branch SET city = 'City ' || id");
         cluster.startRelay();
         cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -255,18 +277,18 @@ class CredentialRestoreTest {
         cluster.waitForOffices(cluster.getOffices());
         office.stop();
         restoreBackup();
-        awaitReportedLoss();
+        awaitReturnedEntries();
 
         runCommand("accept-history");
 
         assertThat(fixture.readJson("token", "list"))
                 .filteredOn(token -> token.path("office").asText().equals("3"))
-                .map(token -> token.path("suspended").asBoolean())
-                .containsExactly(true, true);
+                .map(token -> token.path("paused").asBoolean())
+                .containsExactly(false, true);
     }
 
     @Test
-    void lostTokenServesOnlyItsOwnBranchBeforeAcceptance() throws IOException {
+    void lostTokenServesOnlyItsOwnBranch() throws IOException {
         source.execute("ALTER TABLE branch ADD city text; INSERT INTO branch VALUES (9, 'Lyon')");
         RelayProcess relay = cluster.startRelay();
         OfficeProcess other = cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -281,7 +303,7 @@ class CredentialRestoreTest {
             Files.deleteIfExists(Path.of(office.getDatabase().getTarget() + suffix));
         }
         restoreBackup();
-        awaitReportedLoss();
+        awaitReturnedEntries();
 
         source.execute("UPDATE customer SET branch_id = 9, name = 'of Lyon' WHERE name = 'Ada'");
         office.start();
@@ -295,15 +317,11 @@ class CredentialRestoreTest {
         Polling.waitUntil(
                 "the refusal or a delivery",
                 TIMEOUT,
-                () -> office.readLog().contains("the source has lost this token")
+                () -> cluster.runHelperCommand("status").stdout().contains("token suspend --office 9")
                         || listCustomerNames(office).contains("of Oslo"));
-        assertThat(listCustomerNames(office)).contains("of Lyon").doesNotContain("of Oslo");
-        Polling.waitUntil(
-                "status names the state",
-                TIMEOUT,
-                () -> cluster.runHelperCommand("status").stdout().contains("foreign history"));
         assertThat(runCommand("accept-history", "--dry-run", "--office", "9")).contains("customer", "changed");
-        runCommand("accept-history");
+        assertThat(listCustomerNames(office)).contains("of Lyon").doesNotContain("of Oslo");
+        runCommand("token", "suspend", "--office", "9");
         Polling.waitUntil(
                 "the suspension", TIMEOUT, () -> listCustomerNames(office).isEmpty());
     }
@@ -335,11 +353,12 @@ class CredentialRestoreTest {
         return Token.readFile(office.getTokenFile());
     }
 
-    private void awaitReportedLoss() {
+    private void awaitReturnedEntries() {
         Polling.waitUntil(
-                "status names the loss",
+                "a relay has returned the lost entries",
                 TIMEOUT,
-                () -> cluster.runHelperCommand("status").stdout().contains("has lost tokens or certificates"));
+                () -> cluster.getRelays().stream()
+                        .anyMatch(relay -> relay.readLog().contains("that the source had lost")));
     }
 
     private void createBackup() {

@@ -40,8 +40,10 @@ class CredentialsTest {
 
     @AfterEach
     void checkLogs() {
-        secrets.addAll(fixture.getSource()
-                .queryRows("SELECT unnest(ARRAY[command_secret, admin_password]) FROM slicerelay.security"));
+        secrets.addAll(
+                fixture.getSource()
+                        .queryRows(
+                                "SELECT secret.value FROM slicerelay.control_entry e, jsonb_each_text(e.value) secret WHERE kind = 'secrets'"));
         for (NodeProcess node : cluster.getNodes()) {
             assertThat(node.readLog()).isNotEmpty().doesNotContain(secrets);
         }
@@ -85,9 +87,12 @@ class CredentialsTest {
         assertThat(cluster.runCommand("certificate", "retire").stderr())
                 .containsPattern("earlier certificate: (1, )?2");
         stopped.start();
-        String pendingCount = "SELECT count(*) FROM slicerelay.credential WHERE rotation_nonce IS NOT NULL"
-                + " OR fingerprint = '" + oldToken.fingerprint() + "'";
-        Polling.waitUntil("both rotations", TIMEOUT, () -> fixture.getSource().queryLong(pendingCount) == 0);
+        Polling.waitUntil(
+                "both rotations",
+                TIMEOUT,
+                () -> !fixture.readJson("token", "list")
+                        .findValuesAsText("rotationPending")
+                        .contains("true"));
 
         assertThat(connected.readLog()).containsOnlyOnce("connected to relay");
         assertThat(readToken(connected).secret()).isNotEqualTo(oldToken.secret());

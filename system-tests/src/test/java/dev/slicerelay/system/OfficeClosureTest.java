@@ -184,8 +184,9 @@ class OfficeClosureTest {
 
     private void closeOfficeFor(String interval) {
         fixture.commitSql(CLOSE_OFFICE);
-        String sql = "UPDATE slicerelay.credential SET absent_since = absent_since - interval '" + interval
-                + "' WHERE absent_since IS NOT NULL RETURNING office_id";
+        String sql = "UPDATE slicerelay.control_entry SET value = jsonb_set(value, '{absentSinceMicros}',"
+                + " to_jsonb(slicerelay.to_micros(now() - interval '" + interval + "')))"
+                + " WHERE kind = 'office' AND value -> 'absentSinceMicros' <> '0' RETURNING office_id";
         Polling.waitUntil(
                 "the recorded absence",
                 TIMEOUT,

@@ -48,7 +48,7 @@ class OfficeIdReuseTest {
     }
 
     @Test
-    void replacementInOneTransactionSuspendsToken() {
+    void replacementInOneTransactionPausesOffice() {
         for (String replacement : List.of(
                 "DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1)",
                 "UPDATE branch SET id = 3 WHERE id = 1; UPDATE branch SET id = 1 WHERE id = 2",
@@ -57,12 +57,12 @@ class OfficeIdReuseTest {
                 "DELETE FROM branch; ALTER TABLE branch ADD note text;" + INSERT_BRANCHES + "('Bath', 1)")) {
             source.execute("BEGIN;" + replacement + ";" + REVEAL_CUSTOMER + "; COMMIT");
 
-            requireSuspensionAndReinstate();
+            requirePauseAndReinstate();
         }
     }
 
     @Test
-    void insertionAfterUnrecordedRemovalSuspendsToken() {
+    void insertionAfterUnrecordedRemovalPausesOffice() {
         List<String> removals = List.of(
                 "DELETE FROM branch WHERE id = 1; ALTER TABLE branch ALTER city TYPE varchar(50)",
                 "TRUNCATE branch;" + INSERT_BRANCHES + "('York', 2)",
@@ -73,14 +73,15 @@ class OfficeIdReuseTest {
             awaitEmptyOffice();
             source.execute("BEGIN;" + INSERT_BRANCHES + "('Hull " + index + "', 1);" + REVEAL_CUSTOMER + "; COMMIT");
 
-            requireSuspensionAndReinstate();
+            requirePauseAndReinstate();
         }
     }
 
     @Test
     void reinstatingAllTokensConfirmsIdsAfterRewrite() {
-        fixture.allowWarning("may denote other rows");
         source.execute("ALTER TABLE branch ALTER id TYPE int USING 3 - id;" + REVEAL_CUSTOMER);
+        awaitPause();
+        assertThat(office.queryRows("SELECT name FROM customer")).containsExactly("own");
 
         cluster.runHelperCommand("token", "reinstate", "--all").requireSuccess();
 
@@ -88,7 +89,7 @@ class OfficeIdReuseTest {
     }
 
     @Test
-    void replacementWhileNoRelayRunsSuspendsToken() {
+    void replacementWhileNoRelayRunsPausesOffice() {
         for (boolean keepsStore : List.of(true, false)) {
             relay.stop();
             if (!keepsStore) {
@@ -98,18 +99,15 @@ class OfficeIdReuseTest {
             source.execute(INSERT_BRANCHES + "('Hull " + keepsStore + "', 1);" + REVEAL_CUSTOMER);
             relay.start();
 
-            requireSuspensionAndReinstate();
+            requirePauseAndReinstate();
         }
     }
 
     @Test
-    void removalLimitKeepsRowsOfOfficeWhoseRowWasReplaced() {
-        fixture.installRules("{offices: branch, rules: [{table: customer, office_column: branch_id}],"
-                + " tables: {customer: {max_removal_percent: 50}}}");
-        fixture.awaitExactSlices();
+    void officeWhoseRowWasReplacedKeepsItsRows() {
         source.execute("BEGIN; DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1);" + REVEAL_CUSTOMER
                 + "; COMMIT");
-        awaitSuspension();
+        awaitPause();
 
         assertThat(cluster.runHelperCommand("wait", "--office", "1", "--timeout", "5s")
                         .exitStatus())
@@ -120,20 +118,25 @@ class OfficeIdReuseTest {
     }
 
     @Test
-    void tokenOfNewBranchIsNotSuspended() {
+    void suspensionEmptiesOnlyTheEarlierOffice() {
         relay.stop();
         source.execute("DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1)");
         cluster.runHelperCommand("token", "create", "--office", "1").requireSuccess();
         relay.start();
-        awaitEmptyOffice();
+        assertThat(fixture.readJson("token", "list").findValuesAsText("paused")).containsExactly("true", "false");
 
+        cluster.runHelperCommand("token", "suspend", "--office", "1").requireSuccess();
+
+        awaitEmptyOffice();
         assertThat(fixture.readJson("token", "list").findValuesAsText("suspended"))
                 .containsExactly("true", "false");
     }
 
     @Test
-    void updatesAndReloadsKeepTokens() {
-        source.execute("UPDATE branch SET city = 'Leeds' WHERE id = 1");
+    void updatesAndReloadsKeepTokensUnderIdentityColumn() {
+        source.execute("UPDATE branch SET city = 'Leeds' WHERE id = 1; ALTER TABLE branch ALTER city SET NOT NULL");
+        fixture.installRules(
+                "{offices: {table: branch, identity_column: city}, rules: [{table: customer, office_column: branch_id}]}");
         for (String removal : List.of("DELETE FROM branch;", "TRUNCATE branch;")) {
             String reload = INSERT_BRANCHES + "('Leeds', 1), ('York', 2)";
             source.execute("BEGIN;" + removal + reload + "; COMMIT");
@@ -143,29 +146,27 @@ class OfficeIdReuseTest {
             source.execute(reload);
             fixture.awaitExactSlices();
         }
-        source.execute("BEGIN; TRUNCATE branch;" + INSERT_BRANCHES + "('LEEDS', 1), ('YORK', 2), ('HULL', 3); COMMIT");
-        fixture.awaitExactSlices();
-        source.execute(
-                "BEGIN; DELETE FROM branch;" + INSERT_BRANCHES + "('leeds', 1), ('york', 2), ('HULL', 3); COMMIT");
-        fixture.awaitExactSlices();
 
-        assertThat(fixture.readJson("token", "list").findValuesAsText("suspended"))
-                .containsExactly("false");
+        source.execute("BEGIN; UPDATE branch SET city = 'Hull' WHERE id = 1;" + REVEAL_CUSTOMER + "; COMMIT");
+
+        requirePauseAndReinstate();
     }
 
-    private void requireSuspensionAndReinstate() {
-        awaitEmptyOffice();
+    private void requirePauseAndReinstate() {
+        awaitPause();
+        assertThat(cluster.runHelperCommand("wait", "--office", "1", "--timeout", "1s")
+                        .exitStatus())
+                .isOne();
         assertThat(office.queryRows("SELECT name FROM received")).doesNotContain("secret");
         source.execute("UPDATE customer SET name = 'own'");
-        awaitSuspension();
         cluster.runHelperCommand("token", "reinstate", "--office", "1").requireSuccess();
         fixture.awaitExactSlices();
         office.execute("DELETE FROM received");
     }
 
-    private void awaitSuspension() {
+    private void awaitPause() {
         Polling.waitUntil(
-                "status names the suspension",
+                "status names the pause",
                 TIMEOUT,
                 () -> cluster.runHelperCommand("status").stdout().contains("token reinstate --office 1"));
     }

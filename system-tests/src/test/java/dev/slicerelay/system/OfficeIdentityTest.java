@@ -31,8 +31,8 @@ final class OfficeIdentityTest {
         cluster.runHelperCommand("wait", "--office", "Leeds").requireSuccess();
         assertThat(office.queryRows("SELECT id FROM customer")).containsExactly("1", "3");
         cluster.runHelperCommand("verify", "--office", "LEEDS").requireSuccess();
-        assertThat(source.queryRows("SELECT DISTINCT office_exists::text FROM slicerelay.credential"))
-                .containsExactly("true");
+        assertThat(fixture.readJson("token", "list").findValuesAsText("officeExists"))
+                .containsOnly("true");
         cluster.runHelperCommand("pause", "--office", "LEEDS").requireSuccess();
         assertThat(cluster.runHelperCommand("wait").stdout()).contains("Paused offices: Leeds");
     }

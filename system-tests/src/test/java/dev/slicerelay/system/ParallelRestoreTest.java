@@ -36,9 +36,9 @@ class ParallelRestoreTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "revocation|pause_command|office_pause|journal_0|journal_lease",
+                "control_entry|office_pause|journal_0|journal_lease",
                 "epoch|horizon|catalog_state|customer",
-                "installation|security"
+                "installation|control_head"
             })
     void relayWritesNothingBeforeTablesAreLoaded(String lateTables) {
         base.allowWarning(
@@ -77,7 +77,9 @@ class ParallelRestoreTest {
         Polling.waitUntil(
                 "the lost revocation has returned",
                 ClusterFixture.TIMEOUT,
-                () -> source.queryLong("SELECT count(*) FROM slicerelay.credential WHERE office_id = '2'") == 0);
+                () -> source.queryLong(
+                                "SELECT count(*) FROM slicerelay.control_entry WHERE kind = 'token' AND office_id = '2'")
+                        == 0);
         fixture.acceptHistory();
         base.awaitExactSlices();
     }

@@ -36,7 +36,7 @@ class SourceDdlTest {
         superuser.execute("""
                 CREATE PUBLICATION all_tables FOR ALL TABLES;
                 CREATE PUBLICATION one_schema FOR TABLES IN SCHEMA slicerelay;
-                CREATE PUBLICATION one_table FOR TABLE slicerelay.tls_identity""");
+                CREATE PUBLICATION one_table FOR TABLE slicerelay.control_entry""");
         assertThat(readStatus())
                 .contains("all_tables", "one_schema", "one_table")
                 .doesNotContain("warehouse");

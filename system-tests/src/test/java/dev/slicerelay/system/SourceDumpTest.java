@@ -79,7 +79,7 @@ class SourceDumpTest {
         source.runInit().requireSuccess();
         dumpDatabase(granted, "--enable-row-security").requireSuccess();
         runProgram("pg_restore", copy, getDumpFile()).requireSuccess();
-        assertThat(copy.queryRows("TABLE slicerelay.tls_identity")).isEmpty();
+        assertThat(copy.queryRows("TABLE slicerelay.control_entry")).isEmpty();
         OwnedSource.runCommand(copy, "accept-history").requireSuccess();
         assertCopyDeliversAfterInit();
     }

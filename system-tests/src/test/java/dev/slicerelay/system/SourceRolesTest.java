@@ -49,7 +49,7 @@ class SourceRolesTest {
 
         assertThat(source.getSuperuserAccess().queryRows("SELECT new_row FROM slicerelay.journal"))
                 .containsExactly("(1,1)");
-        assertThatThrownBy(() -> owner.queryRows("TABLE slicerelay.security"))
+        assertThatThrownBy(() -> owner.queryRows("TABLE slicerelay.control_entry"))
                 .hasMessageContaining("permission denied");
     }
 

@@ -31,8 +31,10 @@ class TokenStatusTest {
         base.awaitExactSlices();
 
         // As if the branch had returned after two days.
-        source.execute(
-                "UPDATE slicerelay.credential SET absent_since = now() - interval '2 days' WHERE office_id = '1'");
+        source.execute("""
+                SELECT slicerelay.append_control_entries(jsonb_agg(jsonb_build_object('key', key, 'kind', kind, 'version', 0, 'officeId', office_id,
+                    'durable', false, 'value', value || jsonb_build_object('identity', 'later', 'closedIdentities', jsonb_build_array(value -> 'identity')))))
+                FROM slicerelay.control_entry WHERE key = 'office/1'""");
 
         assertThat(readOffice("1").path("state").asText()).isEqualTo("suspended");
         awaitOffice(
@@ -65,13 +67,11 @@ class TokenStatusTest {
         base.awaitExactSlices();
         fixture.restoreBackup(BackupKind.PHYSICAL);
         fixture.startRelay();
-        awaitOffice("3", "is listed", office -> office.has("state"));
-        Polling.waitUntil(
-                "the relay has reported the lost token",
-                ClusterFixture.TIMEOUT,
-                () -> cluster.runHelperCommand("status").stdout().contains("has lost tokens"));
+        awaitOffice(
+                "3",
+                "has a foreign history",
+                office -> office.path("state").asText().equals("foreign_history"));
 
-        assertThat(readOffice("3").path("state").asText()).isEqualTo("foreign_history");
         assertThat(cluster.runHelperCommand("status").stdout()).contains("lacks changes that 1 of the offices");
 
         lost.stop();

@@ -1,12 +1,12 @@
 package dev.slicerelay.capture.feed;
 
 import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.source.Source;
-import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 
-/** Has the source suspend the tokens of reused office ids, and the sink end their sessions, before a batch. Not thread-safe. */
+/** Runs the {@link OfficeTracker} before a batch, and has the sink end the sessions whose grant that changes. Not thread-safe. */
 public final class OfficeRowTracker {
     /** Bounds the number of horizons whose records a rebuild must search. */
     private static final int MAX_UNTRACKED_HORIZON_COUNT = 1024;
@@ -20,7 +20,7 @@ public final class OfficeRowTracker {
     /** Doubles after each failure, because the source may need longer to search a very large batch. */
     private int timeoutMillis = MIN_TIMEOUT_MILLIS;
 
-    private String appliedSuspensions = "";
+    private String appliedStamp = "";
 
     public OfficeRowTracker(Source source, ChangeSink sink) {
         this.source = source;
@@ -37,21 +37,16 @@ public final class OfficeRowTracker {
 
     /** Must precede the commit of any other batch. {@code feedConnection} only selects the server, so it may be in use. */
     void trackHorizons(Connection feedConnection, long startHorizon, long endHorizon) throws SQLException {
-        String suspensions;
+        String stamp;
         try (Connection connection = source.getPeerConnection(feedConnection)) {
             connection.setNetworkTimeout(Runnable::run, timeoutMillis);
             timeoutMillis = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
-            suspensions = Sql.queryOneRow(
-                    connection,
-                    "SELECT slicerelay.track_office_rows(?, ?)",
-                    row -> row.getString(1),
-                    startHorizon,
-                    endHorizon);
+            stamp = OfficeTracker.trackRecords(connection, startHorizon, endHorizon);
         }
         timeoutMillis = MIN_TIMEOUT_MILLIS;
-        if (!suspensions.equals(appliedSuspensions) || sink.hasLostTokens()) {
+        if (!stamp.equals(appliedStamp)) {
             sink.refreshAccess();
-            appliedSuspensions = suspensions;
+            appliedStamp = stamp;
         }
     }
 }

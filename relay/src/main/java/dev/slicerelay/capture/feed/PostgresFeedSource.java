@@ -9,6 +9,7 @@ import dev.slicerelay.capture.CatalogState;
 import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.capture.CurrencyWatcher;
 import dev.slicerelay.capture.Definitions;
+import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.FeedPoint;
 import dev.slicerelay.capture.FeedSource;
 import dev.slicerelay.capture.History;
@@ -22,6 +23,7 @@ import dev.slicerelay.capture.RetryLimit;
 import dev.slicerelay.capture.SourceReader;
 import dev.slicerelay.capture.TableLoad;
 import dev.slicerelay.capture.TriggerUpgrader;
+import dev.slicerelay.control.KnownPolicy;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.rules.Definition;
@@ -74,7 +76,8 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     // Owned by the capture thread.
     private final ReadContext context;
     private final OfficeRowTracker officeRowTracker;
-    private final LostRulesGuard lostRulesGuard;
+    private final ControlGuard controlGuard;
+    private final Format6RulesGuard format6RulesGuard;
     private Position checkpointPosition = Position.NONE;
     private @Nullable SourceReader lastReader;
     private String coveredSnapshot = "";
@@ -89,13 +92,14 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
      * @param readerName identifies the relay's lease on the journal, and should be the same after a restart
      * @param journalRetention how long the journal keeps records for this relay after it stops
      * @param spillDirectory holds the temporary files of batches that exceed the memory limit
-     * @param rulesFile see {@link LostRulesGuard}
+     * @param rulesFile see {@link Format6RulesGuard}
      */
     public record Options(
             String readerName,
             Duration journalRetention,
             Path spillDirectory,
-            @Nullable Path rulesFile) {}
+            @Nullable Path rulesFile,
+            KnownPolicy knownPolicy) {}
 
     /** {@code lockWaitListener} is told, on the capture thread, about a table lock for which that thread keeps waiting. */
     public PostgresFeedSource(
@@ -106,7 +110,8 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         this.source = source;
         this.options = options;
         this.officeRowTracker = officeRowTracker;
-        lostRulesGuard = new LostRulesGuard(source, options.rulesFile());
+        controlGuard = new ControlGuard(source, options.knownPolicy());
+        format6RulesGuard = new Format6RulesGuard(source, options.rulesFile());
         lease = new JournalLease(options.readerName(), options.journalRetention());
         maintainer = new JournalMaintainer(source, lease, options.journalRetention());
         triggerUpgrader = new TriggerUpgrader(source);
@@ -145,7 +150,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         Installation.readRules(getConnection());
         source.refreshFormat(getConnection());
         Installation.requireSameOrigin(getConnection());
-        lostRulesGuard.checkRules(getConnection());
+        checkRules();
         Horizons.verifyJournal(getConnection());
     }
 
@@ -182,7 +187,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public Definitions readDefinitions() throws SQLException {
-        lostRulesGuard.checkRules(getConnection());
+        checkRules();
         return compiledCatalog != null && compiledCatalog.isCurrent(getConnection())
                 ? compiledCatalog.definitions()
                 : Installation.readDefinitions(source);
@@ -200,9 +205,12 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         if (horizon.isEmpty()) {
             return Optional.empty();
         }
-        return CatalogState.findState(getConnection(), horizon.get().catalogStateId())
-                .filter(state -> state.definitionId() == definition.id())
-                .map(state -> createReader(new FeedPoint(horizon.get(), definition, state)));
+        Optional<CatalogState> found = CatalogState.findState(
+                        getConnection(), horizon.get().catalogStateId())
+                .filter(state -> state.definitionId() == definition.id());
+        return found.isEmpty()
+                ? Optional.empty()
+                : Optional.of(createReader(new FeedPoint(horizon.get(), definition, found.get())));
     }
 
     @Override
@@ -323,6 +331,16 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         }
     }
 
+    private void checkRules() throws SQLException {
+        controlGuard.checkRules(getConnection());
+        format6RulesGuard.checkRules(getConnection());
+    }
+
+    /** Returns the policy to follow at {@code point}. */
+    DeliveryPolicy readPolicy(FeedPoint point) throws SQLException {
+        return controlGuard.addKnownPauses(point.state().policy());
+    }
+
     OfficeRowTracker getOfficeRowTracker() {
         return officeRowTracker;
     }
@@ -340,7 +358,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
                 : JournalPrefix.queryPrefix(getConnection(), horizon.getNumber());
     }
 
-    private SourceReader createReader(FeedPoint point) {
+    private SourceReader createReader(FeedPoint point) throws SQLException {
         lastReader = new PostgresReader(this, context, point);
         return lastReader;
     }

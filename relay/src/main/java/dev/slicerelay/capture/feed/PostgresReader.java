@@ -22,6 +22,7 @@ final class PostgresReader implements SourceReader {
     private final PostgresFeedSource feed;
     private final ReadContext context;
     private FeedPoint point;
+    private DeliveryPolicy policy;
     private JournalReader reader;
 
     private record Transition(ChangeStager stager, List<KeyWrites> keyWrites) implements Changes {
@@ -36,10 +37,11 @@ final class PostgresReader implements SourceReader {
         }
     }
 
-    PostgresReader(PostgresFeedSource feed, ReadContext context, FeedPoint point) {
+    PostgresReader(PostgresFeedSource feed, ReadContext context, FeedPoint point) throws SQLException {
         this.feed = feed;
         this.context = context;
         this.point = point;
+        policy = feed.readPolicy(point);
         reader = feed.enterState(point);
     }
 
@@ -55,7 +57,7 @@ final class PostgresReader implements SourceReader {
 
     @Override
     public DeliveryPolicy getPolicy() {
-        return point.state().policy();
+        return policy;
     }
 
     @Override
@@ -118,14 +120,16 @@ final class PostgresReader implements SourceReader {
                             feed.getConnection(),
                             start.getNumber(),
                             end.horizon().getNumber());
+            DeliveryPolicy endPolicy = feed.readPolicy(end);
             if (!isComplete
                     || !consumer.offerBatch(
                             end.horizon().position(),
-                            end.state().policy(),
+                            endPolicy,
                             new Transition(stager, KeyWriteScanner.readWrites(feed.getConnection(), point, end)))) {
                 return false;
             }
             point = end;
+            policy = endPolicy;
             reader = feed.enterState(point);
             return true;
         }

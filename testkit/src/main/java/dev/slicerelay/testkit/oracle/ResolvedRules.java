@@ -57,7 +57,9 @@ public final class ResolvedRules {
                 .valueStream()
                 .sorted(Comparator.comparing(entry -> entry.path("follow").asBoolean(true)))
                 .forEach(this::applyReferenceEntry);
-        Relation offices = findRelation(document.path("offices").asText());
+        Relation offices = findRelation(
+                (document.path("offices").isObject() ? document.at("/offices/table") : document.path("offices"))
+                        .asText());
         officeQuery = "SELECT "
                 + Queries.quoteIdentifier(offices.keyColumnNames().getFirst()) + " AS id FROM " + offices.sqlName();
         for (Map.Entry<String, JsonNode> table : document.path("tables").properties()) {

@@ -1,1 +1,0 @@
-SELECT secret_hash FROM slicerelay.credential WHERE NOT slicerelay.is_suspended(office_exists, absent_since)

@@ -1,1 +1,0 @@
-SELECT certificate, private_key FROM slicerelay.tls_identity ORDER BY generation

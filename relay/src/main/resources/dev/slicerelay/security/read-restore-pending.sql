@@ -1,1 +1,0 @@
-SELECT EXISTS (SELECT FROM slicerelay.security WHERE restore_pending)

@@ -1,1 +1,0 @@
-SELECT restore_request FROM slicerelay.security WHERE restore_request IS NOT NULL

@@ -1,1 +1,0 @@
-SELECT id, office_id FROM slicerelay.revocation

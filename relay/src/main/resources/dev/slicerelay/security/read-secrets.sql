@@ -1,1 +1,0 @@
-SELECT installation_id, command_secret, admin_password FROM slicerelay.security

@@ -1,1 +1,0 @@
-UPDATE slicerelay.security SET restore_request = gen_random_uuid(), revision = DEFAULT

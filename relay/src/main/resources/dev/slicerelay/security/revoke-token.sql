@@ -1,1 +1,0 @@
-DELETE FROM slicerelay.credential WHERE id = ?

@@ -1,1 +1,0 @@
-UPDATE slicerelay.security SET admin_password = ?, command_secret = ?, revision = DEFAULT

@@ -1,1 +1,0 @@
-UPDATE slicerelay.security SET restore_pending = ?, revision = DEFAULT
