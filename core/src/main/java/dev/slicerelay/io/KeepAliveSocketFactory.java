@@ -1,5 +1,8 @@
 package dev.slicerelay.io;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -12,9 +15,22 @@ import jdk.net.ExtendedSocketOptions;
  * it. The driver's {@code tcpKeepAlive} alone keeps the system's idle time, so a statement would wait for two hours.
  */
 public final class KeepAliveSocketFactory extends SocketFactory {
+    /** The IP address to connect to instead of the host's first one. TLS still verifies the host's name. */
+    public static final String ADDRESS_PROPERTY = "slicerelay.address";
+
     private static final int IDLE_SECONDS = 15;
     private static final int INTERVAL_SECONDS = 5;
     private static final int PROBE_COUNT = 3;
+
+    private final @Nullable String address;
+
+    public KeepAliveSocketFactory(Properties properties) {
+        address = properties.getProperty(ADDRESS_PROPERTY);
+    }
+
+    public static boolean isSelected(Properties properties) {
+        return KeepAliveSocketFactory.class.getName().equals(properties.getProperty("socketFactory"));
+    }
 
     /** Selects this factory in the driver's {@code properties}, unless they name another. */
     public static void configureDriver(Properties properties) {
@@ -24,8 +40,17 @@ public final class KeepAliveSocketFactory extends SocketFactory {
 
     @Override
     public Socket createSocket() throws IOException {
-        return new Socket()
-                .setOption(ExtendedSocketOptions.TCP_KEEPIDLE, IDLE_SECONDS)
+        Socket socket = new Socket() {
+            @Override
+            public void connect(SocketAddress endpoint, int timeoutMillis) throws IOException {
+                super.connect(
+                        address != null && endpoint instanceof InetSocketAddress host
+                                ? new InetSocketAddress(InetAddress.ofLiteral(address), host.getPort())
+                                : endpoint,
+                        timeoutMillis);
+            }
+        };
+        return socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, IDLE_SECONDS)
                 .setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, INTERVAL_SECONDS)
                 .setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, PROBE_COUNT);
     }

@@ -1,5 +1,13 @@
 package dev.slicerelay.io;
 
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.io.ByteArrayInputStream;
+import java.io.StringReader;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -27,44 +35,91 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the certificates and private keys that OpenSSL writes. One file may have both. */
 final class PemFiles {
+    /** OpenSSL skips all text between the blocks, and the blocks of other types. */
+    private static final Pattern BLOCK = Pattern.compile("(?s)-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----");
+
+    /** The types under which Bouncy Castle parses PKCS #8, PKCS #1 and SEC 1. */
+    private static final List<String> KEY_TYPES = List.of("PRIVATE KEY", "RSA PRIVATE KEY", "EC PRIVATE KEY");
+
     private PemFiles() {}
 
-    static List<Certificate> readCertificates(Path file) throws IOException, CertificateException {
-        List<Certificate> certificates = new ArrayList<>();
-        for (Object entry : readEntries(file)) {
-            if (entry instanceof X509CertificateHolder certificate) {
-                certificates.add(new JcaX509CertificateConverter().getCertificate(certificate));
+    static boolean isPemFile(Path file) {
+        try {
+            return Files.readString(file, ISO_8859_1).contains("-----BEGIN ");
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    static boolean isDerKeyFile(Path file) {
+        try {
+            return Files.isRegularFile(file) && findDerKey(file).isPresent();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Also reads a file that is one certificate in DER format. */
+    static List<X509Certificate> readCertificates(Path file) throws IOException, CertificateException {
+        List<byte[]> encodings = new ArrayList<>();
+        for (MatchResult block : readBlocks(file, "(TRUSTED |X509 )?CERTIFICATE")) {
+            try {
+                // A trusted certificate is followed by its trust settings, which the factory does not read.
+                encodings.add(Base64.getMimeDecoder().decode(block.group(2)));
+            } catch (IllegalArgumentException e) {
+                throw new IOException("a certificate is not valid Base64", e);
             }
         }
-        if (certificates.isEmpty()) {
-            throw new IOException(file + " has no certificate in PEM format");
+        if (encodings.isEmpty() && isPemFile(file)) {
+            throw new IOException("the file has no certificate");
+        }
+        List<X509Certificate> certificates = new ArrayList<>();
+        for (byte[] encoding : encodings.isEmpty() ? List.of(Files.readAllBytes(file)) : encodings) {
+            certificates.add((X509Certificate)
+                    CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoding)));
         }
         return certificates;
     }
 
-    /** Returns the first private key in {@code file}: PKCS #8, PKCS #1 or SEC 1, with or without encryption. */
+    /** Returns the first private key in {@code file}: PKCS #8, PKCS #1 or SEC 1. In PEM format it may be encrypted. */
     static PrivateKey readPrivateKey(Path file, char[] password) throws IOException {
-        try {
-            for (Object entry : readEntries(file)) {
-                PrivateKeyInfo key = extractKey(entry, password);
-                if (key != null) {
-                    return new JcaPEMKeyConverter().getPrivateKey(key);
-                }
-            }
-        } catch (OperatorCreationException | PKCSException e) {
-            throw new IOException("cannot decrypt the key; check sslpassword", e);
-        }
-        throw new IOException(file + " has no private key in PEM format");
+        List<MatchResult> blocks = readBlocks(file, ".*PRIVATE KEY");
+        Optional<PrivateKeyInfo> key = blocks.isEmpty()
+                ? findDerKey(file)
+                : Optional.ofNullable(parseKey(blocks.getFirst().group(), password));
+        return new JcaPEMKeyConverter()
+                .getPrivateKey(key.orElseThrow(() -> new IOException(file + " has no private key")));
     }
 
-    private static List<Object> readEntries(Path file) throws IOException {
-        List<Object> entries = new ArrayList<>();
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
-            for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
-                entries.add(entry);
+    private static List<MatchResult> readBlocks(Path file, String typePattern) throws IOException {
+        return BLOCK.matcher(Files.readString(file, ISO_8859_1))
+                .results()
+                .filter(block -> block.group(1).matches(typePattern))
+                .toList();
+    }
+
+    private static Optional<PrivateKeyInfo> findDerKey(Path file) throws IOException {
+        String body = Base64.getMimeEncoder().encodeToString(Files.readAllBytes(file));
+        for (String type : KEY_TYPES) {
+            try {
+                return Optional.ofNullable(parseKey(
+                        "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----", new char[0]));
+            } catch (IOException _) {
+                // The key has another type.
             }
         }
-        return entries;
+        return Optional.empty();
+    }
+
+    private static @Nullable PrivateKeyInfo parseKey(String block, char[] password) throws IOException {
+        try (PEMParser parser = new PEMParser(new StringReader(block))) {
+            Object entry = parser.readObject();
+            try {
+                return extractKey(entry, password);
+            } catch (IOException | OperatorCreationException | PKCSException e) {
+                throw new IOException("cannot decrypt the key; check sslpassword", e);
+            }
+        }
     }
 
     private static @Nullable PrivateKeyInfo extractKey(Object entry, char[] password)

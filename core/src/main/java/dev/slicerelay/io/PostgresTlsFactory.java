@@ -1,5 +1,8 @@
 package dev.slicerelay.io;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import javax.net.ssl.KeyManager;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -29,20 +32,26 @@ public final class PostgresTlsFactory extends LibPQFactory {
     /** The only TLS version to accept, such as {@code TLSv1.3}. */
     public static final String PROTOCOL_PROPERTY = "slicerelay.tlsProtocol";
 
-    /** If this property is set, {@code sslkey} and {@code sslcert} name PEM files. */
-    public static final String PEM_KEY_PROPERTY = "slicerelay.pemKey";
+    /** If this property is set, this class reads the root file and the client's files, and the driver reads none. */
+    public static final String READ_FILES_PROPERTY = "slicerelay.readFiles";
 
-    /** The key store exists only in memory. */
-    private static final String KEY_STORE_PASSWORD = "";
+    /** The client's key, if it has one. */
+    public static final String KEY_PROPERTY = "slicerelay.keyFile";
+
+    public static final String CERTIFICATE_PROPERTY = "slicerelay.certificateFile";
+
+    
 
     private final @Nullable String protocol;
 
     public PostgresTlsFactory(Properties properties) throws PSQLException {
-        super(applyVerification(properties));
+        super(properties.getProperty(READ_FILES_PROPERTY) == null ? applyVerification(properties) : new Properties());
         protocol = properties.getProperty(PROTOCOL_PROPERTY);
-        if (properties.getProperty(PEM_KEY_PROPERTY) != null) {
-            factory = createClientCertificateFactory(applyVerification(properties));
-        }
+        if (properties.getProperty(READ_FILES_PROPERTY) != null) { factory = createFactory(applyVerification(properties)); } }
+
+    /** Returns whether {@code certificateFile} is in PEM format, and {@code keyFile} is too or is unencrypted DER. */
+    public static boolean canReadIdentity(Path keyFile, Path certificateFile) {
+        return PemFiles.isPemFile(certificateFile) && (PemFiles.isPemFile(keyFile) || PemFiles.isDerKeyFile(keyFile));
     }
 
     @Override
@@ -62,44 +71,59 @@ public final class PostgresTlsFactory extends LibPQFactory {
         return result;
     }
 
-    /** The driver's own key managers read only unencrypted RSA keys in PKCS #8 from a PEM file, and cannot be replaced. */
-    private static SSLSocketFactory createClientCertificateFactory(Properties properties) throws PSQLException {
-        Path keyFile = Path.of(properties.getProperty("sslkey"));
-        BaseX509KeyManager.validateKeyFilePermissions(keyFile);
+    /** The driver reads only unencrypted RSA keys in PKCS #8 from a PEM file, and no root file with other entries than certificates. */
+    private static SSLSocketFactory createFactory(Properties properties) throws PSQLException {
         try {
-            char[] password = properties.getProperty("sslpassword", "").toCharArray();
-            KeyStore keys = createKeyStore();
-            keys.setKeyEntry(
-                    "client",
-                    PemFiles.readPrivateKey(keyFile, password),
-                    KEY_STORE_PASSWORD.toCharArray(),
-                    readCertificates(properties.getProperty("sslcert")));
-            KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
-            keyManagers.init(keys, KEY_STORE_PASSWORD.toCharArray());
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keyManagers.getKeyManagers(), createTrustManagers(properties), null);
+            context.init(createKeyManagers(properties), createTrustManagers(properties), null);
             return context.getSocketFactory();
-        } catch (IOException | GeneralSecurityException e) {
-            throw new PSQLException(
-                    "cannot use sslkey " + keyFile + " with sslcert " + properties.getProperty("sslcert") + ": "
-                            + e.getMessage(),
-                    PSQLState.CONNECTION_FAILURE,
-                    e);
+        } catch (GeneralSecurityException e) {
+            throw createError("cannot initialize TLS", e);
         }
     }
 
-    private static TrustManager[] createTrustManagers(Properties properties)
-            throws IOException, GeneralSecurityException, PSQLException {
+    private static KeyManager[] createKeyManagers(Properties properties) throws PSQLException {
+        if (properties.getProperty(KEY_PROPERTY) == null) {
+            return new KeyManager[0];
+        }
+        Path keyFile = Path.of(properties.getProperty(KEY_PROPERTY));
+        Path certificateFile = Path.of(properties.getProperty(CERTIFICATE_PROPERTY));
+        BaseX509KeyManager.validateKeyFilePermissions(keyFile);
+        try {
+            char[] password = properties.getProperty("sslpassword", "").toCharArray();
+            return new KeyManager[] {
+                new FixedKeyManager(PemFiles.readPrivateKey(keyFile, password), PemFiles.readCertificates(certificateFile))
+            };
+        } catch (IOException | GeneralSecurityException e) {
+            throw createError("cannot use sslkey " + keyFile + " with sslcert " + certificateFile, e);
+        }
+    }
+
+    private static TrustManager[] createTrustManagers(Properties properties) throws PSQLException {
         if (!SslMode.of(properties).verifyCertificate()) {
             return new TrustManager[] {new NonValidatingFactory.NonValidatingTM()};
         }
-        KeyStore roots = createKeyStore();
-        for (Certificate root : readCertificates(properties.getProperty("sslrootcert"))) {
-            roots.setCertificateEntry("root" + roots.size(), root);
+        Path rootFile = Path.of(properties.getProperty("sslrootcert"));
+        try {
+            KeyStore roots = createKeyStore();
+            for (Certificate root : PemFiles.readCertificates(rootFile)) {
+                roots.setCertificateEntry("root" + roots.size(), root);
+            }
+            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+            trustManagers.init(roots);
+            return trustManagers.getTrustManagers();
+        } catch (IOException | GeneralSecurityException e) {
+            throw createError("cannot use the root certificate file " + rootFile + " (sslrootcert)", e);
         }
-        TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-        trustManagers.init(roots);
-        return trustManagers.getTrustManagers();
+    }
+
+    private static PSQLException createError(String subject, Exception cause) {
+        String reason = switch (cause) {
+            case NoSuchFileException _ -> "the file does not exist";
+            case AccessDeniedException _ -> "permission denied";
+            default -> String.valueOf(cause.getMessage());
+        };
+        return new PSQLException(subject + ": " + reason, PSQLState.CONNECTION_FAILURE, cause);
     }
 
     private static KeyStore createKeyStore() throws IOException, GeneralSecurityException {
@@ -109,7 +133,4 @@ public final class PostgresTlsFactory extends LibPQFactory {
         return store;
     }
 
-    private static Certificate[] readCertificates(String file) throws IOException, GeneralSecurityException {
-        return PemFiles.readCertificates(Path.of(file)).toArray(Certificate[]::new);
-    }
 }

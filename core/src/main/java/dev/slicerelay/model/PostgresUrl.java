@@ -23,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  * refused, never ignored. Without a password, the driver reads PGPASSFILE or {@code ~/.pgpass}.
  */
 public final class PostgresUrl {
-    private static final Pattern SCHEME = Pattern.compile("(?<jdbc>jdbc:)?postgres(?:ql)?:");
+    private static final String DEFAULT_PORT = "5432";
+ private static final Pattern SCHEME = Pattern.compile("(?<jdbc>jdbc:)?postgres(?:ql)?:");
     private static final Pattern URL = Pattern.compile(SCHEME.pattern()
             + "(?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?(?<hosts>[^/?@]*)(?:/|(?=\\?)|$)|(?!//))"
             + "(?<dbname>[^?@]*)(?:\\?(?<query>.*))?");
     /** A password parameter that does not start a parameter of the query would become part of a value that is printed. */
     private static final Pattern MISPLACED_PASSWORD = Pattern.compile("(?i)password\\s*=");
 
-    private static final Pattern HOST = Pattern.compile("(?<name>\\[[\\w:.%]+]|[\\w.-]*)(?::(?<port>\\d{1,5}))?");
+    private static final Pattern HOST = Pattern.compile("(?<name>\\[[\\w:.%]+]|[\\w.-]*)(?::(?<port>\\d{0,5}))?");
+
+    /** Outside the authority of a URI, an IPv6 address has no brackets. */
+    private static final Pattern BARE_IPV6_ADDRESS = Pattern.compile("\\p{XDigit}*:\\p{XDigit}*:[\\w:.%]*");
 
     /** The libpq parameters whose protection the driver cannot give, each with the value that requests none. */
     private static final Map<String, String> UNENFORCEABLE_DEFAULTS = Map.of(
@@ -70,13 +74,15 @@ public final class PostgresUrl {
         refuseMisplacedPassword(matcher.group("dbname"));
         boolean jdbc = matcher.group("jdbc") != null;
         Map<String, String> parameters =
-                new HashMap<>(Map.of("host", "localhost", "port", "5432", "user", System.getProperty("user.name")));
+                new HashMap<>(Map.of("host", "localhost", "port", DEFAULT_PORT, "user", System.getProperty("user.name")));
         putEnvironment(parameters, environment);
         for (String name : List.of("user", "password", "dbname")) {
             putNonEmpty(parameters, name, decodeComponent(matcher.group(name), jdbc));
         }
         putNonEmpty(parameters, "host", decodeComponent(matcher.group("hosts"), jdbc));
         parameters.putAll(parseQuery(Objects.requireNonNullElse(matcher.group("query"), ""), jdbc));
+        // Any order of the hosts satisfies it.
+        parameters.remove("load_balance_hosts");
         refuseUnenforceable(parameters);
         TlsParameters.translateParameters(parameters, environment);
         parameters.computeIfPresent("targetServerType", (_, value) -> translateServerType(value));
@@ -114,17 +120,25 @@ public final class PostgresUrl {
         return "postgresql://" + encodeComponent(requireNonNull(parameters.get("user"))) + "@" + location;
     }
 
-    private static String formatHosts(String hosts, String defaultPort) {
+    private static String formatHosts(String hosts, String defaultPorts) {
         if (hosts.startsWith("/")) {
             throw new ConfigurationException("Unix-domain sockets are not supported; use a TCP host such as localhost");
         }
         StringJoiner result = new StringJoiner(",");
-        for (String host : hosts.split(",", -1)) {
-            Matcher matcher = HOST.matcher(host);
+        String[] names = hosts.split(",", -1);
+        String[] ports = defaultPorts.split(",", -1);
+        for (int index = 0; index < names.length; index++) {
+            String host = names[index];
+            Matcher matcher = HOST.matcher(BARE_IPV6_ADDRESS.matcher(host).matches() ? "[" + host + "]" : host);
             if (!matcher.matches()) {
                 throw createSyntaxError();
             }
-            String port = Objects.requireNonNullElse(matcher.group("port"), defaultPort);
+            String port = Objects.requireNonNullElse(matcher.group("port"), "");
+            if (port.isEmpty() && ports.length > 1 && ports.length != names.length) {
+                throw new ConfigurationException("a PostgreSQL URL with " + names.length + " hosts needs one port or " + names.length + ", not " + ports.length);
+            }
+            port = port.isEmpty() ? ports[ports.length == 1 ? 0 : index] : port;
+            port = port.isEmpty() ? DEFAULT_PORT : port;
             if (!port.matches("[1-9]\\d{0,4}") || Integer.parseInt(port) > 65_535) {
                 throw new ConfigurationException("the port in a PostgreSQL URL must be from 1 to 65535");
             }

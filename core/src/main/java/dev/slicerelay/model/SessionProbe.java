@@ -20,15 +20,21 @@ public final class SessionProbe {
     /** Other clients' transactions can make one round look like session mode. */
     private static final int ROUND_COUNT = 8;
 
+    /** Opens another connection with the same URL. */
+    @FunctionalInterface
+    public interface ConnectionFactory {
+        Connection openConnection() throws SQLException;
+    }
+
     private SessionProbe() {}
 
     /** Throws a {@link ConfigurationException} if {@code first} shares its backend. It is in autocommit mode. */
-    public static void requireOwnSession(Connection first, String jdbcUrl, Properties properties) throws SQLException {
+    public static void requireOwnSession(Connection first, ConnectionFactory factory) throws SQLException {
         int firstPid = readBackendPid(first);
         if (firstPid == first.unwrap(PGConnection.class).getBackendPID()) {
             return;
         }
-        try (Connection second = DriverManager.getConnection(jdbcUrl, properties)) {
+        try (Connection second = factory.openConnection()) {
             int secondPid = readBackendPid(second);
             for (int round = 0; round < ROUND_COUNT; round++) {
                 // The repeated query keeps two rotating backends from staying in step with the two connections.

@@ -34,7 +34,7 @@ final class TlsParameters {
             tls.trustSystemRoots();
         } else if (!tls.getMode().equals("disable")) {
             tls.trustRootFile();
-            tls.selectPemKey();
+            tls.selectFileReader();
         }
         tls.restrictProtocols();
         if ("direct".equals(parameters.get("sslNegotiation")) && !tls.getMode().matches("require|verify-.*")) {
@@ -69,27 +69,25 @@ final class TlsParameters {
         }
     }
 
-    /** Leaves a key in DER or PKCS #12 format to the driver, as it does a missing one and a factory of the user's. */
-    private void selectPemKey() {
+    /** Leaves an encrypted DER key, a PKCS #12 file and the driver's default key to the driver, as it does a factory of the user's. */
+    private void selectFileReader() {
         Path keyFile = resolveFile("sslkey", "postgresql.key");
         Path certificateFile = resolveFile("sslcert", "postgresql.crt");
         String factory = PostgresTlsFactory.class.getName();
-        if (isPemFile(keyFile)
-                && isPemFile(certificateFile)
-                && parameters.getOrDefault("sslfactory", factory).equals(factory)) {
-            parameters.put("sslkey", keyFile.toString());
-            parameters.put("sslcert", certificateFile.toString());
-            parameters.put(PostgresTlsFactory.PEM_KEY_PROPERTY, "true");
-            parameters.put("sslfactory", factory);
+        if (!parameters.getOrDefault("sslfactory", factory).equals(factory)) {
+            return;
         }
-    }
-
-    private static boolean isPemFile(Path file) {
-        try {
-            return Files.readString(file, ISO_8859_1).contains("-----BEGIN ");
-        } catch (IOException _) {
-            return false;
+        if (PostgresTlsFactory.canReadIdentity(keyFile, certificateFile)) {
+            parameters.put(PostgresTlsFactory.KEY_PROPERTY, keyFile.toString());
+            parameters.put(PostgresTlsFactory.CERTIFICATE_PROPERTY, certificateFile.toString());
+        } else if (Files.exists(keyFile)
+                || Files.exists(defaultDirectory.resolve("postgresql.pk8"))
+                || parameters.containsKey("sslkey")
+                || !parameters.containsKey("sslrootcert")) {
+            return;
         }
+        parameters.put(PostgresTlsFactory.READ_FILES_PROPERTY, "true");
+        parameters.put("sslfactory", factory);
     }
 
     private void refuseRevocationLists() {

@@ -17,6 +17,9 @@ class PostgresUrlTest {
             postgresql:///shop?host=db.example&port=6000   | db.example:6000/shop
             postgresql://[::1],standby:5433/my%20shop      | [::1]:5432,standby:5433/my%20shop
             jdbc:postgresql://db.example/shop?password=abc | db.example:5432/shop
+            postgresql:///shop?host=a,b,c&port=6000,,6002  | a:6000,b:5432,c:6002/shop
+            postgresql:///shop?host=::1,fe80::2&port=6000  | [::1]:6000,[fe80::2]:6000/shop
+            postgresql://a:,b:6000/shop?load_balance_hosts=random | a:5432,b:6000/shop
             jdbc:postgresql:shop                           | localhost:5432/shop
             """)
     void extractsHostsAndDatabase(String url, String expected) {

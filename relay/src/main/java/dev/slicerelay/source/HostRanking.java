@@ -1,5 +1,6 @@
 package dev.slicerelay.source;
 
+import dev.slicerelay.model.PostgresConnector;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
 import java.sql.Connection;
@@ -14,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Orders the hosts of a source's URL, of which the driver uses the first writable one. A former primary can be writable too, so the
+ * Orders the hosts of a source's URL, of which a connection uses the first writable one. A former primary can be writable too, so the
  * latest {@code accept-history} decides, and then the host that was preferred so far. Thread-safe.
  */
 final class HostRanking {
@@ -26,6 +27,7 @@ final class HostRanking {
     private static final String SOCKET_TIMEOUT_SECONDS = "10";
 
     private final PostgresUrl url;
+ private final PostgresConnector connector;
     private final Properties properties = new Properties();
     private volatile @Nullable List<Host> rankedHosts;
 
@@ -44,17 +46,17 @@ final class HostRanking {
     /** {@code micros} is the time of the last {@code accept-history}, or 0. */
     private record Acceptance(String installationId, long micros) {}
 
-    HostRanking(PostgresUrl url, Properties driverProperties) {
+    HostRanking(PostgresUrl url, PostgresConnector connector, Properties driverProperties) {
+ this.connector = connector;
         this.url = url;
         properties.putAll(driverProperties);
-        properties.setProperty("targetServerType", "any");
+        properties.setProperty("targetServerType", "preferPrimary");
         properties.setProperty("connectTimeout", CONNECT_TIMEOUT_SECONDS);
         properties.setProperty("socketTimeout", SOCKET_TIMEOUT_SECONDS);
     }
 
-    /** Returns the URL with the preferred host first. The first call connects to each host. */
-    String getJdbcUrl() {
-        return url.formatJdbcUrl(getHosts().stream().map(Host::address).toList());
+    /** Returns the preferred host first. The first call connects to each host. */
+    List<String> listHosts() { return getHosts().stream().map(Host::address).toList();
     }
 
     /** Throws {@link ConfigurationException} if two writable hosts rank equally. */
@@ -105,7 +107,7 @@ final class HostRanking {
     private Host readHost(Host previous) {
         Host host = new Host(previous.address(), "", false, previous.acceptance());
         try (Connection connection =
-                DriverManager.getConnection(url.formatJdbcUrl(List.of(previous.address())), properties)) {
+                connector.openConnection(List.of(previous.address()), properties)) {
             host = Sql.queryOneRow(
                     connection,
                     Sql.getResource(HostRanking.class, "read-server-identity.sql"),

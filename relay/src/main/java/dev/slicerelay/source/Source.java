@@ -1,5 +1,7 @@
 package dev.slicerelay.source;
 
+import dev.slicerelay.model.PostgresConnector;
+import java.util.List;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.slicerelay.io.KeepAliveSocketFactory;
 import dev.slicerelay.model.ConfigurationException;
@@ -28,7 +30,8 @@ public final class Source implements AutoCloseable {
     private final PostgresUrl url;
     private final Properties properties;
     private final boolean readOnly;
-    private final HostRanking hosts;
+    private final PostgresConnector connector;
+ private final HostRanking hosts;
     private final HikariDataSource pool = new HikariDataSource();
     private final ServerAffinity affinity = new ServerAffinity();
     private volatile boolean connectedOnce;
@@ -47,7 +50,8 @@ public final class Source implements AutoCloseable {
         properties.putIfAbsent("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
         properties.putIfAbsent("socketTimeout", Integer.toString(SOCKET_TIMEOUT_SECONDS));
         properties.putIfAbsent("targetServerType", "preferPrimary");
-        hosts = new HostRanking(url, properties);
+        connector = new PostgresConnector(url);
+ hosts = new HostRanking(url, connector, properties);
         pool.setPoolName("source");
         pool.setDataSource(new PGSimpleDataSource() {
             @Override
@@ -133,14 +137,14 @@ public final class Source implements AutoCloseable {
     }
 
     private Connection createSession() throws SQLException {
-        String jdbcUrl = hosts.getJdbcUrl();
-        Connection connection = DriverManager.getConnection(jdbcUrl, properties);
+        List<String> rankedHosts = hosts.listHosts();
+ Connection connection = connector.openConnection(rankedHosts, properties);
         try {
             if (readOnly) {
                 connection.setAutoCommit(false);
                 Sql.executeScript(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
             } else if (!connectedOnce) {
-                SessionProbe.requireOwnSession(connection, jdbcUrl, properties);
+                SessionProbe.requireOwnSession(connection, () -> connector.openConnection(rankedHosts, properties));
             }
             Sql.executeScript(connection, SESSION_SETTINGS);
             if (!readOnly) {

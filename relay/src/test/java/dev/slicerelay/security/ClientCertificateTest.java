@@ -1,5 +1,7 @@
 package dev.slicerelay.security;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.slicerelay.model.PostgresConnector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,7 +116,45 @@ class ClientCertificateTest {
                 .hasMessageContaining("SSL error");
 
         Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r--r--"));
-        assertThatThrownBy(() -> readClientName("sslmode=require")).hasStackTraceContaining("permissions");
+        assertThatThrownBy(() -> readClientName("sslmode=require")).hasMessageContaining("permissions");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RSA, true", "RSA, false", "EC, true", "EC, false"})
+    void presentsCertificateWithDerKey(String algorithm, boolean isPkcs8)
+            throws IOException, GeneralSecurityException, OperatorCreationException, SQLException {
+        KeyPair keys = generateKeys(algorithm);
+        Path keyFile = writePem(home.resolve(".postgresql/postgresql.key"), keys.getPrivate());
+        Files.write(keyFile, isPkcs8 ? keys.getPrivate().getEncoded() : new JcaMiscPEMGenerator(keys.getPrivate()).generate().getContent());
+        writePem(home.resolve(".postgresql/postgresql.crt"), createCertificate("CN=client", keys));
+
+        assertThat(readClientName("sslmode=require")).isEqualTo("/CN=client");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CERTIFICATE", "TRUSTED CERTIFICATE"})
+    void skipsOtherEntriesOfRootFile(String type) throws IOException, SQLException {
+        Path rootFile = FileTrees.writeText(
+                home.resolve("bundle.pem"),
+                "A comment\n-----BEGIN DH PARAMETERS-----\nAAAA\n-----END DH PARAMETERS-----\n"
+                        + Files.readString(SERVER.getDataDirectory().resolve("server.key"))
+                        + Files.readString(SERVER.getDataDirectory().resolve("server.crt")).replace("CERTIFICATE", type));
+
+        assertThat(readClientName("sslmode=verify-ca&sslrootcert=" + rootFile)).isEqualTo("none");
+    }
+
+    @Test
+    void namesTheCauseOfEachFileError() throws IOException, GeneralSecurityException, OperatorCreationException {
+        assertThatThrownBy(() -> readClientName("sslmode=verify-ca")).hasMessageContainingAll("root.crt", "does not exist");
+        Path emptyFile = FileTrees.writeText(home.resolve("empty.crt"), "");
+        assertThatThrownBy(() -> readClientName("sslmode=require&sslrootcert=" + emptyFile)).hasMessageContainingAll("empty.crt", "sslrootcert");
+
+        KeyPair keys = generateKeys("EC");
+        writePem(
+                home.resolve(".postgresql/postgresql.key"),
+                new JcaMiscPEMGenerator(keys.getPrivate(), new JcePEMEncryptorBuilder("AES-128-CBC").setProvider(PROVIDER).build(PASSWORD.toCharArray())));
+        writePem(home.resolve(".postgresql/postgresql.crt"), createCertificate("CN=client", keys));
+        assertThatThrownBy(() -> readClientName("sslmode=require&sslpassword=wrong")).hasMessageContainingAll("postgresql.key", "check sslpassword");
     }
 
     private static KeyPair generateKeys(String algorithm) throws GeneralSecurityException {
@@ -151,7 +191,7 @@ class ClientCertificateTest {
         PostgresUrl url = PostgresUrl.parse(
                 "postgresql://postgres@127.0.0.1:" + SERVER.getPort() + "/postgres?" + query,
                 Map.of("HOME", home.toString()));
-        try (Connection connection = DriverManager.getConnection(url.jdbcUrl(), url.properties())) {
+        try (Connection connection = new PostgresConnector(url).openConnection(url.properties())) {
             return Sql.queryOneRow(
                     connection,
                     "SELECT coalesce(client_dn, 'none') FROM pg_stat_ssl WHERE pid = pg_backend_pid()",

@@ -140,7 +140,7 @@ public final class PostgresBackend implements Backend {
         SqlSession session = openSession(properties);
         try {
             if (!sessionVerified) {
-                SessionProbe.requireOwnSession(session.getConnection(), url.jdbcUrl(), properties);
+                SessionProbe.requireOwnSession(session.getConnection(), () -> watchdog.openConnection(properties));
                 sessionVerified = true;
             }
             QueryExecutor executor =

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.model.PostgresConnector;
 import dev.slicerelay.model.PostgresUrl;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
@@ -27,6 +28,7 @@ final class ServerWatchdog implements AutoCloseable {
     private static final String DEFAULT_CONNECT_TIMEOUT_SECONDS = "15";
 
     private final PostgresUrl url;
+ private final PostgresConnector connector;
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("slicerelay-office-watchdog").daemon().factory());
@@ -36,6 +38,7 @@ final class ServerWatchdog implements AutoCloseable {
 
     ServerWatchdog(PostgresUrl url) {
         this.url = url;
+ connector = new PostgresConnector(url);
         var _ = executor.scheduleWithFixedDelay(
                 this::checkServer, INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
@@ -46,7 +49,7 @@ final class ServerWatchdog implements AutoCloseable {
         properties.putIfAbsent("sslResponseTimeout", Integer.toString(Integer.MAX_VALUE));
         boolean hasOwnTimeout =
                 properties.putIfAbsent("socketTimeout", properties.getProperty("connectTimeout")) != null;
-        Connection connection = DriverManager.getConnection(url.jdbcUrl(), properties);
+        Connection connection = connector.openConnection(properties);
         if (!hasOwnTimeout) {
             connection.setNetworkTimeout(Runnable::run, 0);
         }
