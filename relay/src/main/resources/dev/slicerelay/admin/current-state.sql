@@ -17,5 +17,13 @@ WITH relay AS MATERIALIZED (
         count(*) FILTER (WHERE o.connected AND r.up AND NOT o.silent AND abs(extract(epoch FROM now() - o.connected_at)) > 8)
             OVER (PARTITION BY o.office_id) AS established_count
     FROM slicerelay.office_state o JOIN relay r USING (relay)
-    ORDER BY o.office_id, o.connected AND r.up DESC, o.connected_at DESC
+    ORDER BY o.office_id, o.connected AND r.up DESC,
+        -- A closed session, such as a duplicate's, yields to an earlier one that has outlasted it and has advanced further.
+        NOT (o.connected AND r.up) AND EXISTS (
+            SELECT FROM slicerelay.office_state earlier
+            WHERE earlier.office_id = o.office_id AND CASE WHEN earlier.connected_at < o.connected_at AND earlier.updated_at > o.updated_at
+                AND NOT earlier.silent
+                THEN substring(earlier.report FROM '"applied":[^}]*"horizon":(\d+)')::bigint
+                    > substring(o.report FROM '"applied":[^}]*"horizon":(\d+)')::bigint END),
+        o.connected_at DESC
 )

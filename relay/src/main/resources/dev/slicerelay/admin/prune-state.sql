@@ -2,7 +2,8 @@
 WITH superseded AS (
     DELETE FROM slicerelay.office_state o USING slicerelay.relay_state r
     WHERE r.relay = o.relay AND r.updated_at < now() - interval '1 day' AND EXISTS (
-        SELECT FROM slicerelay.office_state newer WHERE newer.office_id = o.office_id AND newer.connected_at > o.connected_at)
+        SELECT FROM slicerelay.office_state newer 
+        WHERE newer.office_id = o.office_id AND newer.connected_at > o.connected_at AND newer.updated_at >= o.updated_at)
     RETURNING o.office_id, o.relay
 ), pages AS (
     DELETE FROM slicerelay.exception_page WHERE (office_id, relay) IN (TABLE superseded)

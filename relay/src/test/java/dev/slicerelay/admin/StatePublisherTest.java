@@ -81,7 +81,25 @@ final class StatePublisherTest {
     }
 
     @Test
-    void idleRelayPollsWithoutWriting() {
+    void sessionThatOutlastsADuplicateHasTheLatestPosition() throws SQLException {
+        FakeRelay duplicateRelay = new FakeRelay();
+        duplicateRelay.setSession(Horizons.appendHorizon(source), 2, "");
+        try (var _ = startPublisher("second", duplicateRelay)) {
+            waitForOffice(office -> office.rowCount() == 2);
+            duplicateRelay.removeSession();
+            waitForOffice(office -> office.rowCount() == 1);
+        }
+        Position latest = Horizons.appendHorizon(source);
+        relay.setSession(latest, 3, "");
+        waitForOffice(office -> office.rowCount() == 3);
+
+        relay.removeSession();
+        waitForOffice(office -> !office.connected());
+
+        assertThat(readOffice()).extracting(OfficeStatus::position, OfficeStatus::rowCount).containsExactly(latest, 3L);
+    }
+
+    @Test void idleRelayPollsWithoutWriting() {
         String query =
                 "SELECT xmin::text FROM slicerelay.office_state UNION ALL SELECT xmin::text FROM slicerelay.relay_state";
         List<String> versions = database.queryRows(query);
