@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.util.Native;
@@ -360,6 +361,9 @@ public final class Office implements AutoCloseable {
             }
             if (spoolDirectory != null && !Files.isDirectory(spoolDirectory)) {
                 throw new ConfigurationException("spool directory " + spoolDirectory + " does not exist");
+            }
+            if (customDatabase == null) {
+                TemporaryFiles.registerFallback(getSpoolDirectory());
             }
             Office office = new Office(this, new TokenFile(tokenFile, proxy));
             office.thread.start();

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.RowWriter;
@@ -67,7 +68,7 @@ final class TableChanges {
                         definitions.get(column),
                         expressions.getOrDefault(
                                 column, codec.formatStoredValue(table.getLocal(), definitions.get(column)))));
-        try (SpillBuffer storage = new SpillBuffer(Path.of(System.getProperty("java.io.tmpdir")), MAX_CHUNK_BYTES)) {
+        try (SpillBuffer storage = new SpillBuffer(TemporaryFiles.getDirectory(), MAX_CHUNK_BYTES)) {
             TableChanges changes = new TableChanges(table, operation, storage);
             dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getRowSource(), result -> {
                 byte[] image = decoder.mapRow(result);

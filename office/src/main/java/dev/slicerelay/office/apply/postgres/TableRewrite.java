@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -249,7 +250,7 @@ final class TableRewrite {
         for (Leaf leaf : leaves) {
             String table = leaf.sqlName();
             try (FileChannel file = FileOperations.openTemporaryFile(
-                    Path.of(System.getProperty("java.io.tmpdir")), "slicerelay-", ".copy")) {
+                    TemporaryFiles.getDirectory(), "slicerelay-", ".copy")) {
                 OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file));
                 manager.copyOut("COPY " + table + " TO STDOUT", output);
                 output.flush();
