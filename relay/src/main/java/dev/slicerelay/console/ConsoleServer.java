@@ -1,5 +1,6 @@
 package dev.slicerelay.console;
 
+import org.jspecify.annotations.Nullable;
 import dev.slicerelay.admin.DeliveryStatistics;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.ConfigurationException;
@@ -33,25 +34,16 @@ public final class ConsoleServer implements AutoCloseable {
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("console", true), NioIoHandler.newFactory());
     private final ChannelGroup connections = new DefaultChannelGroup(eventLoop.next());
     private final TlsContexts tlsContexts = new TlsContexts();
-    private final Authenticator authenticator;
-    private final FleetMonitor monitor;
-    private final Routes routes;
+    /** Null while the relay starts or stops. */
+    private volatile @Nullable Console console;
 
-    private ConsoleServer(
-            Source source, Authenticator authenticator, RelayOperations operations, DeliveryStatistics statistics) {
-        this.authenticator = authenticator;
-        monitor = new FleetMonitor(source);
-        routes = new Routes(source, authenticator, operations, monitor, new Metrics(operations, statistics, monitor));
-    }
+    private record Console(Authenticator authenticator, FleetMonitor monitor, Routes routes) {}
 
-    /** Listens on {@code address}, or throws {@link ConfigurationException}. */
-    public static ConsoleServer start(
-            Endpoint address,
-            Source source,
-            Authenticator authenticator,
-            RelayOperations operations,
-            DeliveryStatistics statistics) {
-        ConsoleServer server = new ConsoleServer(source, authenticator, operations, statistics);
+    private ConsoleServer() {}
+
+    /** Listens on {@code address}, or throws {@link ConfigurationException}. Until {@link #startConsole}, it answers only the health checks. */
+    public static ConsoleServer start(Endpoint address) {
+        ConsoleServer server = new ConsoleServer();
         ChannelFuture binding = new ServerBootstrap()
                 .group(server.eventLoop)
                 .channel(NioServerSocketChannel.class)
@@ -68,13 +60,26 @@ public final class ConsoleServer implements AutoCloseable {
             throw new ConfigurationException(
                     "cannot serve HTTP on " + address + ": " + binding.cause(), binding.cause());
         }
-        server.monitor.start();
         return server;
     }
 
+    public void startConsole(Source source, Authenticator authenticator, RelayOperations operations, DeliveryStatistics statistics) {
+        FleetMonitor monitor = new FleetMonitor(source);
+        monitor.start();
+        console = new Console(authenticator, monitor, new Routes(source, authenticator, operations, monitor, new Metrics(operations, statistics, monitor)));
+    }
+
+    /** Returns to answering only the health checks. */
+    public void stopConsole() {
+        Console stopped = console;
+        console = null;
+        if (stopped != null) {
+            stopped.monitor.close();
+        }
+    }
+
     @Override
-    public void close() {
-        monitor.close();
+    public void close() { stopConsole();
         eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -84,12 +89,13 @@ public final class ConsoleServer implements AutoCloseable {
             return;
         }
         connections.add(channel);
-        channel.pipeline()
-                .addLast(
-                        new OptionalSslHandler(tlsContexts.getContext(
-                                authenticator.getSettings().identities().getLast())),
+        Console current = console;
+        if (current != null) {
+            channel.pipeline().addLast(new OptionalSslHandler(tlsContexts.getContext(current.authenticator.getSettings().identities().getLast())));
+        }
+        channel.pipeline().addLast(
                         new HttpServerCodec(),
                         new HttpContentCompressor(StandardCompressionOptions.gzip()),
-                        new RequestHandler(routes));
+                        new RequestHandler(current == null ? Routes::handleWithoutRelay : current.routes::handleRequest));
     }
 }

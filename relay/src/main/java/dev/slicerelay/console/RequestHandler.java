@@ -27,12 +27,16 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
     private static final long REQUEST_TIMEOUT_SECONDS = 10;
     private static final long WRITE_TIMEOUT_SECONDS = 30;
 
-    private final Routes routes;
+    private final Router router;
     private boolean received;
 
-    RequestHandler(Routes routes) {
-        this.routes = routes;
+    /** Computes the response to a valid request. */
+    @FunctionalInterface
+    interface Router {
+        Response handleRequest(Request request) throws IOException;
     }
+
+    RequestHandler(Router router) { this.router = router; }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
@@ -73,7 +77,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
         }
         try {
             QueryStringDecoder uri = new QueryStringDecoder(request.uri());
-            return routes.handleRequest(new Request(
+            return router.handleRequest(new Request(
                     uri.path(),
                     uri.parameters(),
                     request.headers().get(HttpHeaderNames.AUTHORIZATION, ""),

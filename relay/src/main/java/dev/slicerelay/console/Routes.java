@@ -52,6 +52,14 @@ final class Routes {
         this.metrics = metrics;
     }
 
+    /** A relay that waits for its source must not be restarted. */
+    static Response handleWithoutRelay(Request request) {
+        return switch (request.path()) {
+            case "/livez", "/healthz" -> Response.ofText(200, "ok");
+            default -> Response.ofText(503, "not ready: the relay is starting, waiting for the source or stopping");
+        };
+    }
+
     Response handleRequest(Request request) throws IOException {
         return switch (request.path()) {
             case "/livez", "/healthz" -> Response.ofText(200, "ok");

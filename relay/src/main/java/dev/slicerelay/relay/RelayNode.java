@@ -1,5 +1,6 @@
 package dev.slicerelay.relay;
 
+import org.jspecify.annotations.Nullable;
 import dev.slicerelay.admin.CommandHandler;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.SavedPauses;
@@ -49,6 +50,7 @@ public final class RelayNode implements AutoCloseable {
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
+    private @Nullable ConsoleServer console;
 
     private RelayNode() {}
 
@@ -62,6 +64,9 @@ public final class RelayNode implements AutoCloseable {
                     Replica.LEDGER_DIRECTORY,
                     SPILL_DIRECTORY,
                     RelayControl.DIRECTORY));
+            if (options.http() != null) {
+                node.console = node.addResource(ConsoleServer.start(options.http()));
+            }
             Source source = node.addResource(Source.open(options.sourceUrl()));
             node.startServices(options, source, node.addResource(startControl(options, source)));
             return node;
@@ -129,9 +134,9 @@ public final class RelayNode implements AutoCloseable {
                 new CommandHandler(operations),
                 options.dataDirectory().resolve(SPILL_DIRECTORY)));
         replica.setAccessRefresher(server::refreshAccess);
-        if (options.http() != null) {
-            addResource(
-                    ConsoleServer.start(options.http(), source, authenticator, operations, publisher.getStatistics()));
+        if (console != null) {
+            console.startConsole(source, authenticator, operations, publisher.getStatistics());
+            resources.add(console::stopConsole);
             LOG.info("The console is at http://{}/", options.http());
         }
         addResource(EndpointWatcher.start(source));

@@ -71,7 +71,8 @@ final class ConsoleServerTest {
                 new Warning(Warning.Kind.FOREIGN_KEY_UNMET, "A row of payroll has no parent."));
         publisher = new StatePublisher(source, address);
         publisher.start(relay);
-        server = ConsoleServer.start(address, source, authenticator, relay, publisher.getStatistics());
+        server = ConsoleServer.start(address);
+        server.startConsole(source, authenticator, relay, publisher.getStatistics());
     }
 
     @Test
