@@ -1,5 +1,6 @@
 package dev.slicerelay.model;
 
+import java.util.function.Function;
 import dev.slicerelay.io.KeepAliveSocketFactory;
 import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
@@ -33,6 +34,7 @@ public final class PostgresConnector {
     private static final String WRONG_TYPE_MESSAGE = "Could not find a server with specified " + SERVER_TYPE;
 
     private final PostgresUrl url;
+ private final Function<String, List<String>> resolver;
     private final Map<String, Long> failureNanosByHost = new ConcurrentHashMap<>();
 
     /** Keeps the connections on one server while a name's addresses rotate, and skips an address that is down. */
@@ -46,9 +48,10 @@ public final class PostgresConnector {
         }
     }
 
-    public PostgresConnector(PostgresUrl url) {
-        this.url = url;
-    }
+    public PostgresConnector(PostgresUrl url) { this(url, PostgresConnector::resolveAddresses); }
+
+    /** {@code resolver} returns the IP addresses of a host name. */
+    public PostgresConnector(PostgresUrl url, Function<String, List<String>> resolver) { this.url = url; this.resolver = resolver; }
 
     public Connection openConnection(Properties properties) throws SQLException {
         return openConnection(url.listHosts(), properties);
@@ -89,7 +92,7 @@ public final class PostgresConnector {
 
     private Stream<Candidate> listCandidates(String host, Properties properties) {
         List<String> addresses =
-                KeepAliveSocketFactory.isSelected(properties) ? resolveAddresses(host) : List.<String>of();
+                KeepAliveSocketFactory.isSelected(properties) ? resolver.apply(host.substring(0, host.lastIndexOf(':'))) : List.<String>of();
         String lastAddress = lastAddressByHost.get(host);
         return addresses.size() < 2
                 ? Stream.of(new Candidate(host, null))
@@ -98,9 +101,9 @@ public final class PostgresConnector {
                         .map(address -> new Candidate(host, address));
     }
 
-    private static List<String> resolveAddresses(String host) {
+    private static List<String> resolveAddresses(String name) {
         try {
-            return Stream.of(InetAddress.getAllByName(host.substring(0, host.lastIndexOf(':'))))
+            return Stream.of(InetAddress.getAllByName(name))
                     .map(InetAddress::getHostAddress)
                     .distinct()
                     .toList();
