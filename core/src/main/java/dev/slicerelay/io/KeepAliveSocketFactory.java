@@ -1,14 +1,14 @@
 package dev.slicerelay.io;
 
-import org.jspecify.annotations.Nullable;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.util.Properties;
 import javax.net.SocketFactory;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sockets for the PostgreSQL driver that fail about 30 seconds after their server has lost the connection without closing

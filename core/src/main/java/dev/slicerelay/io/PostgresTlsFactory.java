@@ -1,16 +1,15 @@
 package dev.slicerelay.io;
 
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
-import javax.net.ssl.KeyManager;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.util.Properties;
-import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -40,14 +39,15 @@ public final class PostgresTlsFactory extends LibPQFactory {
 
     public static final String CERTIFICATE_PROPERTY = "slicerelay.certificateFile";
 
-    
-
     private final @Nullable String protocol;
 
     public PostgresTlsFactory(Properties properties) throws PSQLException {
         super(properties.getProperty(READ_FILES_PROPERTY) == null ? applyVerification(properties) : new Properties());
         protocol = properties.getProperty(PROTOCOL_PROPERTY);
-        if (properties.getProperty(READ_FILES_PROPERTY) != null) { factory = createFactory(applyVerification(properties)); } }
+        if (properties.getProperty(READ_FILES_PROPERTY) != null) {
+            factory = createFactory(applyVerification(properties));
+        }
+    }
 
     /** Returns whether {@code certificateFile} is in PEM format, and {@code keyFile} is too or is unencrypted DER. */
     public static boolean canReadIdentity(Path keyFile, Path certificateFile) {
@@ -92,7 +92,8 @@ public final class PostgresTlsFactory extends LibPQFactory {
         try {
             char[] password = properties.getProperty("sslpassword", "").toCharArray();
             return new KeyManager[] {
-                new FixedKeyManager(PemFiles.readPrivateKey(keyFile, password), PemFiles.readCertificates(certificateFile))
+                new FixedKeyManager(
+                        PemFiles.readPrivateKey(keyFile, password), PemFiles.readCertificates(certificateFile))
             };
         } catch (IOException | GeneralSecurityException e) {
             throw createError("cannot use sslkey " + keyFile + " with sslcert " + certificateFile, e);
@@ -132,5 +133,4 @@ public final class PostgresTlsFactory extends LibPQFactory {
         store.load(null, null);
         return store;
     }
-
 }

@@ -19,7 +19,7 @@ record LibpqParameter(String name, String variable, String driverName) {
             new LibpqParameter("host", "PGHOST"),
             new LibpqParameter("hostaddr", "PGHOSTADDR"),
             new LibpqParameter("load_balance_hosts", ""),
- new LibpqParameter("min_protocol_version", "PGMINPROTOCOLVERSION"),
+            new LibpqParameter("min_protocol_version", "PGMINPROTOCOLVERSION"),
             new LibpqParameter("options", ""),
             new LibpqParameter("password", "PGPASSWORD"),
             new LibpqParameter("port", "PGPORT"),

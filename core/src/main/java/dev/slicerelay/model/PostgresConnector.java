@@ -1,6 +1,5 @@
 package dev.slicerelay.model;
 
-import java.util.function.Function;
 import dev.slicerelay.io.KeepAliveSocketFactory;
 import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ public final class PostgresConnector {
     private static final String WRONG_TYPE_MESSAGE = "Could not find a server with specified " + SERVER_TYPE;
 
     private final PostgresUrl url;
- private final Function<String, List<String>> resolver;
+    private final Function<String, List<String>> resolver;
     private final Map<String, Long> failureNanosByHost = new ConcurrentHashMap<>();
 
     /** Keeps the connections on one server while a name's addresses rotate, and skips an address that is down. */
@@ -48,10 +48,15 @@ public final class PostgresConnector {
         }
     }
 
-    public PostgresConnector(PostgresUrl url) { this(url, PostgresConnector::resolveAddresses); }
+    public PostgresConnector(PostgresUrl url) {
+        this(url, PostgresConnector::resolveAddresses);
+    }
 
     /** {@code resolver} returns the IP addresses of a host name. */
-    public PostgresConnector(PostgresUrl url, Function<String, List<String>> resolver) { this.url = url; this.resolver = resolver; }
+    public PostgresConnector(PostgresUrl url, Function<String, List<String>> resolver) {
+        this.url = url;
+        this.resolver = resolver;
+    }
 
     public Connection openConnection(Properties properties) throws SQLException {
         return openConnection(url.listHosts(), properties);
@@ -76,7 +81,8 @@ public final class PostgresConnector {
         Connection connection = tryCandidates(candidates, properties, preferredType, errors);
         if (connection == null && !preferredType.equals(serverType)) {
             List<Candidate> reachable = new ArrayList<>(candidates);
-            reachable.removeIf(candidate -> !String.valueOf(errors.get(candidate)).contains(WRONG_TYPE_MESSAGE));
+            reachable.removeIf(
+                    candidate -> !String.valueOf(errors.get(candidate)).contains(WRONG_TYPE_MESSAGE));
             connection = tryCandidates(reachable, properties, "any", errors);
         }
         if (connection == null) {
@@ -91,8 +97,9 @@ public final class PostgresConnector {
     }
 
     private Stream<Candidate> listCandidates(String host, Properties properties) {
-        List<String> addresses =
-                KeepAliveSocketFactory.isSelected(properties) ? resolver.apply(host.substring(0, host.lastIndexOf(':'))) : List.<String>of();
+        List<String> addresses = KeepAliveSocketFactory.isSelected(properties)
+                ? resolver.apply(host.substring(0, host.lastIndexOf(':')))
+                : List.<String>of();
         String lastAddress = lastAddressByHost.get(host);
         return addresses.size() < 2
                 ? Stream.of(new Candidate(host, null))

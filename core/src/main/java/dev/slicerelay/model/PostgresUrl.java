@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PostgresUrl {
     private static final String DEFAULT_PORT = "5432";
- private static final Pattern SCHEME = Pattern.compile("(?<jdbc>jdbc:)?postgres(?:ql)?:");
+    private static final Pattern SCHEME = Pattern.compile("(?<jdbc>jdbc:)?postgres(?:ql)?:");
     private static final Pattern URL = Pattern.compile(SCHEME.pattern()
             + "(?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?(?<hosts>[^/?@]*)(?:/|(?=\\?)|$)|(?!//))"
             + "(?<dbname>[^?@]*)(?:\\?(?<query>.*))?");
@@ -73,8 +73,8 @@ public final class PostgresUrl {
         refuseMisplacedPassword(matcher.group("user"));
         refuseMisplacedPassword(matcher.group("dbname"));
         boolean jdbc = matcher.group("jdbc") != null;
-        Map<String, String> parameters =
-                new HashMap<>(Map.of("host", "localhost", "port", DEFAULT_PORT, "user", System.getProperty("user.name")));
+        Map<String, String> parameters = new HashMap<>(
+                Map.of("host", "localhost", "port", DEFAULT_PORT, "user", System.getProperty("user.name")));
         putEnvironment(parameters, environment);
         for (String name : List.of("user", "password", "dbname")) {
             putNonEmpty(parameters, name, decodeComponent(matcher.group(name), jdbc));
@@ -135,7 +135,8 @@ public final class PostgresUrl {
             }
             String port = Objects.requireNonNullElse(matcher.group("port"), "");
             if (port.isEmpty() && ports.length > 1 && ports.length != names.length) {
-                throw new ConfigurationException("a PostgreSQL URL with " + names.length + " hosts needs one port or " + names.length + ", not " + ports.length);
+                throw new ConfigurationException("a PostgreSQL URL with " + names.length + " hosts needs one port or "
+                        + names.length + ", not " + ports.length);
             }
             port = port.isEmpty() ? ports[ports.length == 1 ? 0 : index] : port;
             port = port.isEmpty() ? DEFAULT_PORT : port;

@@ -1,6 +1,5 @@
 package dev.slicerelay.office;
 
-import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.util.Native;
@@ -11,6 +10,7 @@ import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
+import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.HttpProxy;
 import dev.slicerelay.protocol.RateLimiter;

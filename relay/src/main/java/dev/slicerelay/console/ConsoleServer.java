@@ -1,6 +1,5 @@
 package dev.slicerelay.console;
 
-import org.jspecify.annotations.Nullable;
 import dev.slicerelay.admin.DeliveryStatistics;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.ConfigurationException;
@@ -24,6 +23,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the web console, the metrics and the health checks. One port accepts both HTTP and HTTPS. */
 public final class ConsoleServer implements AutoCloseable {
@@ -63,10 +63,14 @@ public final class ConsoleServer implements AutoCloseable {
         return server;
     }
 
-    public void startConsole(Source source, Authenticator authenticator, RelayOperations operations, DeliveryStatistics statistics) {
+    public void startConsole(
+            Source source, Authenticator authenticator, RelayOperations operations, DeliveryStatistics statistics) {
         FleetMonitor monitor = new FleetMonitor(source);
         monitor.start();
-        console = new Console(authenticator, monitor, new Routes(source, authenticator, operations, monitor, new Metrics(operations, statistics, monitor)));
+        console = new Console(
+                authenticator,
+                monitor,
+                new Routes(source, authenticator, operations, monitor, new Metrics(operations, statistics, monitor)));
     }
 
     /** Returns to answering only the health checks. */
@@ -79,7 +83,8 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     @Override
-    public void close() { stopConsole();
+    public void close() {
+        stopConsole();
         eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -91,11 +96,15 @@ public final class ConsoleServer implements AutoCloseable {
         connections.add(channel);
         Console current = console;
         if (current != null) {
-            channel.pipeline().addLast(new OptionalSslHandler(tlsContexts.getContext(current.authenticator.getSettings().identities().getLast())));
+            channel.pipeline()
+                    .addLast(new OptionalSslHandler(tlsContexts.getContext(
+                            current.authenticator.getSettings().identities().getLast())));
         }
-        channel.pipeline().addLast(
+        channel.pipeline()
+                .addLast(
                         new HttpServerCodec(),
                         new HttpContentCompressor(StandardCompressionOptions.gzip()),
-                        new RequestHandler(current == null ? Routes::handleWithoutRelay : current.routes::handleRequest));
+                        new RequestHandler(
+                                current == null ? Routes::handleWithoutRelay : current.routes::handleRequest));
     }
 }

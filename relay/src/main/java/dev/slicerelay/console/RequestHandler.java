@@ -36,7 +36,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
         Response handleRequest(Request request) throws IOException;
     }
 
-    RequestHandler(Router router) { this.router = router; }
+    RequestHandler(Router router) {
+        this.router = router;
+    }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {

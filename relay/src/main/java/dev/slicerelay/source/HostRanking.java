@@ -1,10 +1,9 @@
 package dev.slicerelay.source;
 
-import dev.slicerelay.model.PostgresConnector;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.PostgresConnector;
 import dev.slicerelay.model.PostgresUrl;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +26,7 @@ final class HostRanking {
     private static final String SOCKET_TIMEOUT_SECONDS = "10";
 
     private final PostgresUrl url;
- private final PostgresConnector connector;
+    private final PostgresConnector connector;
     private final Properties properties = new Properties();
     private volatile @Nullable List<Host> rankedHosts;
 
@@ -47,7 +46,7 @@ final class HostRanking {
     private record Acceptance(String installationId, long micros) {}
 
     HostRanking(PostgresUrl url, PostgresConnector connector, Properties driverProperties) {
- this.connector = connector;
+        this.connector = connector;
         this.url = url;
         properties.putAll(driverProperties);
         properties.setProperty("targetServerType", "preferPrimary");
@@ -56,7 +55,8 @@ final class HostRanking {
     }
 
     /** Returns the preferred host first. The first call connects to each host. */
-    List<String> listHosts() { return getHosts().stream().map(Host::address).toList();
+    List<String> listHosts() {
+        return getHosts().stream().map(Host::address).toList();
     }
 
     /** Throws {@link ConfigurationException} if two writable hosts rank equally. */
@@ -106,8 +106,7 @@ final class HostRanking {
 
     private Host readHost(Host previous) {
         Host host = new Host(previous.address(), "", false, previous.acceptance());
-        try (Connection connection =
-                connector.openConnection(List.of(previous.address()), properties)) {
+        try (Connection connection = connector.openConnection(List.of(previous.address()), properties)) {
             host = Sql.queryOneRow(
                     connection,
                     Sql.getResource(HostRanking.class, "read-server-identity.sql"),

@@ -1,15 +1,14 @@
 package dev.slicerelay.source;
 
-import dev.slicerelay.model.PostgresConnector;
-import java.util.List;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.slicerelay.io.KeepAliveSocketFactory;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.PostgresConnector;
 import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.model.SessionProbe;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -31,7 +30,7 @@ public final class Source implements AutoCloseable {
     private final Properties properties;
     private final boolean readOnly;
     private final PostgresConnector connector;
- private final HostRanking hosts;
+    private final HostRanking hosts;
     private final HikariDataSource pool = new HikariDataSource();
     private final ServerAffinity affinity = new ServerAffinity();
     private volatile boolean connectedOnce;
@@ -51,7 +50,7 @@ public final class Source implements AutoCloseable {
         properties.putIfAbsent("socketTimeout", Integer.toString(SOCKET_TIMEOUT_SECONDS));
         properties.putIfAbsent("targetServerType", "preferPrimary");
         connector = new PostgresConnector(url);
- hosts = new HostRanking(url, connector, properties);
+        hosts = new HostRanking(url, connector, properties);
         pool.setPoolName("source");
         pool.setDataSource(new PGSimpleDataSource() {
             @Override
@@ -138,7 +137,7 @@ public final class Source implements AutoCloseable {
 
     private Connection createSession() throws SQLException {
         List<String> rankedHosts = hosts.listHosts();
- Connection connection = connector.openConnection(rankedHosts, properties);
+        Connection connection = connector.openConnection(rankedHosts, properties);
         try {
             if (readOnly) {
                 connection.setAutoCommit(false);

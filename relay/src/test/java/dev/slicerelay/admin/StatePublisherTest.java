@@ -96,10 +96,13 @@ final class StatePublisherTest {
         relay.removeSession();
         waitForOffice(office -> !office.connected());
 
-        assertThat(readOffice()).extracting(OfficeStatus::position, OfficeStatus::rowCount).containsExactly(latest, 3L);
+        assertThat(readOffice())
+                .extracting(OfficeStatus::position, OfficeStatus::rowCount)
+                .containsExactly(latest, 3L);
     }
 
-    @Test void idleRelayPollsWithoutWriting() {
+    @Test
+    void idleRelayPollsWithoutWriting() {
         String query =
                 "SELECT xmin::text FROM slicerelay.office_state UNION ALL SELECT xmin::text FROM slicerelay.relay_state";
         List<String> versions = database.queryRows(query);

@@ -47,7 +47,8 @@ final class RelayStartTest {
 
     private static int readStatusCode(HttpClient client, Endpoint address, String path) throws Exception {
         return client.send(
-                        HttpRequest.newBuilder(URI.create("http://" + address + path)).build(),
+                        HttpRequest.newBuilder(URI.create("http://" + address + path))
+                                .build(),
                         HttpResponse.BodyHandlers.discarding())
                 .statusCode();
     }

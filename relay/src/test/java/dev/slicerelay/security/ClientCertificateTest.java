@@ -1,10 +1,9 @@
 package dev.slicerelay.security;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.slicerelay.model.PostgresConnector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.model.PostgresConnector;
 import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.FileTrees;
@@ -20,7 +19,6 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.spec.ECGenParameterSpec;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Date;
@@ -43,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The key files that libpq accepts identify a client. */
 class ClientCertificateTest {
@@ -125,7 +124,11 @@ class ClientCertificateTest {
             throws IOException, GeneralSecurityException, OperatorCreationException, SQLException {
         KeyPair keys = generateKeys(algorithm);
         Path keyFile = writePem(home.resolve(".postgresql/postgresql.key"), keys.getPrivate());
-        Files.write(keyFile, isPkcs8 ? keys.getPrivate().getEncoded() : new JcaMiscPEMGenerator(keys.getPrivate()).generate().getContent());
+        Files.write(
+                keyFile,
+                isPkcs8
+                        ? keys.getPrivate().getEncoded()
+                        : new JcaMiscPEMGenerator(keys.getPrivate()).generate().getContent());
         writePem(home.resolve(".postgresql/postgresql.crt"), createCertificate("CN=client", keys));
 
         assertThat(readClientName("sslmode=require")).isEqualTo("/CN=client");
@@ -138,23 +141,31 @@ class ClientCertificateTest {
                 home.resolve("bundle.pem"),
                 "A comment\n-----BEGIN DH PARAMETERS-----\nAAAA\n-----END DH PARAMETERS-----\n"
                         + Files.readString(SERVER.getDataDirectory().resolve("server.key"))
-                        + Files.readString(SERVER.getDataDirectory().resolve("server.crt")).replace("CERTIFICATE", type));
+                        + Files.readString(SERVER.getDataDirectory().resolve("server.crt"))
+                                .replace("CERTIFICATE", type));
 
         assertThat(readClientName("sslmode=verify-ca&sslrootcert=" + rootFile)).isEqualTo("none");
     }
 
     @Test
     void namesTheCauseOfEachFileError() throws IOException, GeneralSecurityException, OperatorCreationException {
-        assertThatThrownBy(() -> readClientName("sslmode=verify-ca")).hasMessageContainingAll("root.crt", "does not exist");
+        assertThatThrownBy(() -> readClientName("sslmode=verify-ca"))
+                .hasMessageContainingAll("root.crt", "does not exist");
         Path emptyFile = FileTrees.writeText(home.resolve("empty.crt"), "");
-        assertThatThrownBy(() -> readClientName("sslmode=require&sslrootcert=" + emptyFile)).hasMessageContainingAll("empty.crt", "sslrootcert");
+        assertThatThrownBy(() -> readClientName("sslmode=require&sslrootcert=" + emptyFile))
+                .hasMessageContainingAll("empty.crt", "sslrootcert");
 
         KeyPair keys = generateKeys("EC");
         writePem(
                 home.resolve(".postgresql/postgresql.key"),
-                new JcaMiscPEMGenerator(keys.getPrivate(), new JcePEMEncryptorBuilder("AES-128-CBC").setProvider(PROVIDER).build(PASSWORD.toCharArray())));
+                new JcaMiscPEMGenerator(
+                        keys.getPrivate(),
+                        new JcePEMEncryptorBuilder("AES-128-CBC")
+                                .setProvider(PROVIDER)
+                                .build(PASSWORD.toCharArray())));
         writePem(home.resolve(".postgresql/postgresql.crt"), createCertificate("CN=client", keys));
-        assertThatThrownBy(() -> readClientName("sslmode=require&sslpassword=wrong")).hasMessageContainingAll("postgresql.key", "check sslpassword");
+        assertThatThrownBy(() -> readClientName("sslmode=require&sslpassword=wrong"))
+                .hasMessageContainingAll("postgresql.key", "check sslpassword");
     }
 
     private static KeyPair generateKeys(String algorithm) throws GeneralSecurityException {

@@ -23,8 +23,7 @@ final class PostgresConnectorTest {
     @ParameterizedTest
     @ValueSource(strings = {"any", "read-write", "prefer-standby"})
     void triesEachAddressOfAName(String serverType) throws SQLException {
-        try (Connection connection =
-                connect("localhost:" + port + "/postgres?target_session_attrs=" + serverType)) {
+        try (Connection connection = connect("localhost:" + port + "/postgres?target_session_attrs=" + serverType)) {
             assertThat(Sql.queryLong(connection, "SELECT inet_server_port()")).isEqualTo(port);
         }
     }
@@ -44,7 +43,8 @@ final class PostgresConnectorTest {
         PostgresUrl url = PostgresUrl.parse("postgresql://postgres@" + location, Map.of());
         Properties properties = url.properties();
         KeepAliveSocketFactory.configureDriver(properties);
-        return new PostgresConnector(url, name -> name.equals("localhost") ? List.of("127.0.0.2", "127.0.0.1") : List.of(name))
+        return new PostgresConnector(
+                        url, name -> name.equals("localhost") ? List.of("127.0.0.2", "127.0.0.1") : List.of(name))
                 .openConnection(properties);
     }
 }

@@ -281,18 +281,17 @@ final class DatabaseWriter implements AutoCloseable {
         } catch (MissingDigitsColumnException _) {
             dialect.getAmountStorage().requestColumns(work.schema(), work.chunks());
             executor.invalidateBinding();
-            // A merge cannot share a transaction with SQL. That of a first load creates the columns with the tables.
-            if (storedSchema != null) {
-                runOrInvalidate(() -> {
-                    dialect.getTransactions().beginTransaction();
-                    pollExternalWrites();
-                    boolean hasWritten = dialect.getAmountStorage().completeMigration(local.schema());
-                    dialect.getTransactions().commitTransaction();
-                    if (hasWritten) {
-                        dialect.getWriteMonitor().recordCommit();
-                    }
-                });
-            }
+            // A merge cannot share a transaction with SQL. A first load adds the columns of its new tables itself.
+            runOrInvalidate(() -> {
+                dialect.getTransactions().beginTransaction();
+                pollExternalWrites();
+                boolean hasWritten = dialect.getAmountStorage().completeMigration(work.schema());
+                dialect.getTransactions().commitTransaction();
+                if (hasWritten) {
+                    dialect.getWriteMonitor().recordCommit();
+                }
+            });
+
             return tryMergeWithDigitsColumns(work, rowCount);
         }
     }

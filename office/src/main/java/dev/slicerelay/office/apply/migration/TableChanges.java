@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.migration;
 
-import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.RowWriter;
@@ -11,10 +10,10 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,6 @@ import dev.slicerelay.model.PostgresConnector;
 import dev.slicerelay.model.PostgresUrl;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +27,7 @@ final class ServerWatchdog implements AutoCloseable {
     private static final String DEFAULT_CONNECT_TIMEOUT_SECONDS = "15";
 
     private final PostgresUrl url;
- private final PostgresConnector connector;
+    private final PostgresConnector connector;
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("slicerelay-office-watchdog").daemon().factory());
@@ -38,7 +37,7 @@ final class ServerWatchdog implements AutoCloseable {
 
     ServerWatchdog(PostgresUrl url) {
         this.url = url;
- connector = new PostgresConnector(url);
+        connector = new PostgresConnector(url);
         var _ = executor.scheduleWithFixedDelay(
                 this::checkServer, INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
     }

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -8,12 +7,12 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -249,8 +248,8 @@ final class TableRewrite {
         CopyManager manager = session.getConnection().unwrap(PGConnection.class).getCopyAPI();
         for (Leaf leaf : leaves) {
             String table = leaf.sqlName();
-            try (FileChannel file = FileOperations.openTemporaryFile(
-                    TemporaryFiles.getDirectory(), "slicerelay-", ".copy")) {
+            try (FileChannel file =
+                    FileOperations.openTemporaryFile(TemporaryFiles.getDirectory(), "slicerelay-", ".copy")) {
                 OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file));
                 manager.copyOut("COPY " + table + " TO STDOUT", output);
                 output.flush();

@@ -21,11 +21,19 @@ public final class TemporaryFiles {
     /** Makes {@code directory} the temporary directory of SQLite and of {@link #getDirectory}, for each that has no writable one. */
     public static void registerFallback(Path directory) {
         // The directories that SQLite tries on Unix. Windows always has one.
-        registerFallback(directory, System.getProperty("os.name").startsWith("Windows")
-                || Stream.of(System.getenv("SQLITE_TMPDIR"), System.getenv("TMPDIR"), "/var/tmp", "/usr/tmp", "/tmp", ".")
-                        .filter(Objects::nonNull)
-                        .filter(name -> !name.isEmpty())
-                        .anyMatch(name -> isWritable(Path.of(name))));
+        registerFallback(
+                directory,
+                System.getProperty("os.name").startsWith("Windows")
+                        || Stream.of(
+                                        System.getenv("SQLITE_TMPDIR"),
+                                        System.getenv("TMPDIR"),
+                                        "/var/tmp",
+                                        "/usr/tmp",
+                                        "/tmp",
+                                        ".")
+                                .filter(Objects::nonNull)
+                                .filter(name -> !name.isEmpty())
+                                .anyMatch(name -> isWritable(Path.of(name))));
     }
 
     static synchronized void registerFallback(Path directory, boolean sqliteHasDirectory) {
@@ -39,7 +47,9 @@ public final class TemporaryFiles {
                                 ":memory:",
                                 "PRAGMA temp_store_directory = "
                                         + new SqliteLocalValueSyntax()
-                                                .quoteLiteral(directory.toAbsolutePath().toString()))
+                                                .quoteLiteral(directory
+                                                        .toAbsolutePath()
+                                                        .toString()))
                         .close();
             }
             fallback = directory;
