@@ -37,9 +37,9 @@ final class VersionCheck {
                 officeId,
                 secret,
                 Hello.Availability.NEEDS_UPGRADE,
-                "this office's protocol version is older than that of slicerelay " + OLDEST_RELEASE
-                        + "; install slicerelay " + Release.VERSION
-                        + " at this office and restart it. It keeps its rows until then",
+                "this office runs a release before " + OLDEST_RELEASE + ", with protocol version "
+                        + office.protocolVersion() + "; upgrade slicerelay at this office to " + Release.VERSION
+                        + " and restart it. It keeps its rows until then",
                 office);
     }
 }

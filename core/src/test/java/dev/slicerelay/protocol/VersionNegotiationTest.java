@@ -51,7 +51,7 @@ class VersionNegotiationTest {
             assertThat(hello.officeId()).isEqualTo("7");
             assertThat(hello.secret()).containsExactly(1, 2);
             assertThat(hello.availability()).isEqualTo(Hello.Availability.NEEDS_UPGRADE);
-            assertThat(hello.report().error()).contains("install slicerelay " + Release.VERSION);
+            assertThat(hello.report().error()).contains("upgrade slicerelay at this office to " + Release.VERSION);
         }
     }
 

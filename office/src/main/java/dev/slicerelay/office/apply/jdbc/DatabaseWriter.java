@@ -192,6 +192,10 @@ final class DatabaseWriter implements AutoCloseable {
                 dialect.getWriteMonitor().recordCommit();
             }
         } catch (SQLException e) {
+            if (!isUsable()) {
+                // The next connection may find another position, which only a new session reports.
+                throw e;
+            }
             LOG.info("Cannot update _slicerelay_freshness, will retry: {}", dialect.describeError(e));
             endTransaction();
         }
