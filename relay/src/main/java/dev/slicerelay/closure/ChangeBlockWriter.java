@@ -7,7 +7,6 @@ import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetDelta;
 import dev.slicerelay.store.sets.SlotWords;
-import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -37,11 +36,11 @@ final class ChangeBlockWriter {
     private final SlotMapWriter updates;
     private final long[] descriptor = new long[ChangeSet.DESCRIPTOR_LENGTH];
 
-    ChangeBlockWriter(OfficeSets sets, int slotLimit, Worker worker) {
+    ChangeBlockWriter(OfficeSets sets, int slotLimit, SetDelta delta, Prefetcher prefetcher) {
         this.sets = sets;
         this.slotLimit = slotLimit;
-        delta = worker.delta();
-        prefetcher = worker.prefetcher();
+        this.delta = delta;
+        this.prefetcher = prefetcher;
         losses = new SlotMapWriter(slotLimit, output);
         gains = new SlotMapWriter(slotLimit, output);
         updates = new SlotMapWriter(slotLimit, output);
@@ -139,6 +138,7 @@ final class ChangeBlockWriter {
             return;
         }
         SlotWords keptSlots = delta.findKeptSlots(keptSet, keptSet);
+        moves.addEntriesOfLaterOffices(mask);
         moves.addEntries(mask, keptSlots.computeComplement(slotLimit));
         if (hasNewVersion) {
             updates.addEntries(mask, keptSlots);

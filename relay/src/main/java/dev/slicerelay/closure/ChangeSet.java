@@ -207,7 +207,7 @@ public final class ChangeSet {
 
     /** Returns the entries of {@code block} that change the office's slice, and that it has on {@code side}. */
     public long getMask(Side side, int block, int slot) {
-        return getMask(side == Side.BEFORE ? LOSSES : GAINS, block, slot) | getMask(UPDATES, block, slot);
+        return getMask(getMoveKind(side), block, slot) | getMask(UPDATES, block, slot);
     }
 
     long getMask(int kind, int block, int slot) {
@@ -221,7 +221,33 @@ public final class ChangeSet {
 
     /** Returns the entries of {@code block} that some office has on {@code side} and not on the other. */
     public long getMovedEntries(Side side, int block) {
-        return maps.getEntries(getMap(side == Side.BEFORE ? LOSSES : GAINS, block));
+        return maps.getEntries(getMap(getMoveKind(side), block));
+    }
+
+    /** Returns the entries that are in {@link #getMask(Side, int, int)} of all offices, because their rows are for all offices. */
+    public long getCommonEntries(Side side, int block) {
+        return maps.getCommonEntries(getMap(getMoveKind(side), block)) | maps.getCommonEntries(getMap(UPDATES, block));
+    }
+
+    /** Returns the mask that an office with a slot from {@link #getSlotLimit} on would have had. */
+    public long getEntriesOfLaterOffices(Side side, int block) {
+        return maps.getEntriesOfLaterOffices(getMap(getMoveKind(side), block))
+                | maps.getEntriesOfLaterOffices(getMap(UPDATES, block));
+    }
+
+    /** Returns the exclusive upper bound of the slots that have masks. */
+    public int getSlotLimit() {
+        return maps.slotLimit();
+    }
+
+    /** Visits the parts of {@code entries} in each office's mask. A slot may come several times, with disjoint masks. */
+    public void scanMasks(Side side, int block, long entries, MaskConsumer consumer) {
+        maps.scanMasks(getMap(getMoveKind(side), block), entries, consumer);
+        maps.scanMasks(getMap(UPDATES, block), entries, consumer);
+    }
+
+    private static int getMoveKind(Side side) {
+        return side == Side.BEFORE ? LOSSES : GAINS;
     }
 
     /** Visits the offices that gain or lose any of {@code entries}. A slot may come several times, with disjoint masks. */

@@ -155,7 +155,7 @@ final class ChangeSetBuilder {
 
     private void writeBlocks(SpillArray order, int start, int end, long[] descriptors, Worker worker) {
         OfficeSets sets = resources.getSets();
-        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker);
+        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker.delta(), worker.prefetcher());
         for (int first = start; first < end; first += ChangeSet.BLOCK_SIZE) {
             for (int entry = first; entry < Math.min(end, first + ChangeSet.BLOCK_SIZE); entry++) {
                 addEntry(order.get(entry), writer);

@@ -24,6 +24,7 @@ final class SlotMapWriter {
 
     private long entries;
     private long commonMask;
+    private long laterOfficeMask;
     private long officeChangeCount;
 
     /** Each group has its entries, whether it is wide, and a range of the non-zero words of its bitmap of slots. */
@@ -54,11 +55,17 @@ final class SlotMapWriter {
 
     /** Adds entries that concern all offices. */
     void addCommonEntries(long mask) {
+        addEntriesOfLaterOffices(mask);
         if (slotLimit > 0) {
             entries |= mask;
             commonMask |= mask;
             officeChangeCount += (long) slotLimit * Long.bitCount(mask);
         }
+    }
+
+    /** Adds entries that would concern any office that is created later. */
+    void addEntriesOfLaterOffices(long mask) {
+        laterOfficeMask |= mask;
     }
 
     /** Adds entries that concern the same {@code slots}. */
@@ -88,7 +95,7 @@ final class SlotMapWriter {
 
     /** Writes the added entries, and returns the offset of their map. */
     int finishMap() {
-        if (entries == 0) {
+        if ((entries | laterOfficeMask) == 0) {
             return SlotMaps.EMPTY;
         }
         if (!savesSpaceWithWideGroups()) {
@@ -99,12 +106,14 @@ final class SlotMapWriter {
         output.add(entries);
         output.add(commonMask);
         output.add(((long) slotCount << 32) | Long.bitCount(wideGroups));
+        output.add(laterOfficeMask);
         writeWideGroups();
         fillMatrices();
         writeListedMasks(slotCount);
         releaseMatrices();
         entries = 0;
         commonMask = 0;
+        laterOfficeMask = 0;
         officeChangeCount = 0;
         groupCount = 0;
         wideGroups = 0;

@@ -18,8 +18,8 @@ record SlotMaps(SpillArray words, int slotLimit) {
     /** The offset of a map without entries. */
     static final int EMPTY = -1;
 
-    /** The header has the entries that concern any office, those that concern all, and the sizes of the other two parts. */
-    static final int HEADER_LENGTH = 3;
+    /** The header has the entries that concern any office, those that concern all, the sizes of the other two parts, and {@link #getEntriesOfLaterOffices}. */
+    static final int HEADER_LENGTH = 4;
 
     /** A directory of this many words is always worth its faster search. */
     private static final int SMALL_DIRECTORY_LENGTH = 256;
@@ -46,6 +46,15 @@ record SlotMaps(SpillArray words, int slotLimit) {
     /** Returns the entries that concern any office. */
     long getEntries(long map) {
         return map == EMPTY ? 0 : words.get(map);
+    }
+
+    long getCommonEntries(long map) {
+        return map == EMPTY ? 0 : words.get(map + 1);
+    }
+
+    /** Returns the entries that would concern an office with a slot from {@link #slotLimit} on. */
+    long getEntriesOfLaterOffices(long map) {
+        return map == EMPTY ? 0 : words.get(map + 3);
     }
 
     long getMask(long map, int slot) {

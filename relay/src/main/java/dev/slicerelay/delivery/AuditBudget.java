@@ -6,17 +6,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
-/** Spaces out the background audits of all offices, so that they take a small share of one core. Thread-safe. */
+/** Spaces out the background audits of all offices, so that they take a small share of one core, and few offices read their slices at once. Thread-safe. */
 final class AuditBudget {
     private static final long SCAN_NANOS_PER_STORED_ROW = 2;
     private static final long HASH_NANOS_PER_OFFICE_ROW = 200;
+    private static final long DIGEST_AUDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** Offices that are due together start evenly over this part of their interval, and their first audit is due in the rest. */
+    private static final double SPREAD_FRACTION = 0.7;
+
+    /** An office has read its slice well within this time, so a longer gap would separate nothing. */
+    private static final long MAX_SPACING_NANOS_PER_OFFICE_ROW = 10_000;
+
     private static final int ROUTINE_DUTY_DIVISOR = 30;
     private static final int REQUESTED_DUTY_DIVISOR = 5;
     /** Requested audits that wait longer than this take a whole core, because an edit stays visible meanwhile. */
     private static final long LONG_WAIT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final LongSupplier nanoClock;
-    private final Map<String, AtomicLong> lastAuditNanosByOffice = new HashMap<>();
+    private final Map<String, OfficeHistory> histories = new HashMap<>();
     private final Map<String, Long> startNanosByOffice = new HashMap<>();
     private final AtomicLong nextRequestedNanos;
     private final AtomicLong nextRepeatedNanos;
@@ -34,18 +42,45 @@ final class AuditBudget {
         storedRowCount = rowCount;
     }
 
-    /** Returns the time of the office's last complete audit, or of its first connection. Its sessions share and update it. */
-    synchronized AtomicLong getLastAuditNanos(String officeId) {
-        return lastAuditNanosByOffice.computeIfAbsent(officeId, _ -> new AtomicLong(nanoClock.getAsLong()));
+    /** When an office was last audited, or else first connected. Its sessions share and update it. */
+    static final class OfficeHistory {
+        private volatile long lastAuditNanos;
+        private volatile boolean isAudited;
+
+        private OfficeHistory(long connectedNanos) {
+            lastAuditNanos = connectedNanos;
+        }
+
+        long getLastAuditNanos() {
+            return lastAuditNanos;
+        }
+
+        /** Returns how long after {@link #getLastAuditNanos} a routine audit is due. */
+        long getDueNanos(long intervalNanos) {
+            return isAudited ? intervalNanos : (long) (intervalNanos * (1 - SPREAD_FRACTION));
+        }
+
+        void recordAudit(long nowNanos) {
+            lastAuditNanos = nowNanos;
+            isAudited = true;
+        }
     }
 
-    /** Returns whether a routine audit may start now. */
-    synchronized boolean tryReserveRoutine(long officeRowCount) {
+    synchronized OfficeHistory getHistory(String officeId) {
+        return histories.computeIfAbsent(officeId, _ -> new OfficeHistory(nanoClock.getAsLong()));
+    }
+
+    /** Returns whether the routine audit of an office with that {@code intervalNanos} may start now. */
+    synchronized boolean tryReserveRoutine(long intervalNanos, long officeRowCount, boolean hasDigests) {
         long nowNanos = nanoClock.getAsLong();
         if (nowNanos - nextRoutineNanos < 0) {
             return false;
         }
-        nextRoutineNanos = nowNanos + estimateCostNanos(officeRowCount) * ROUTINE_DUTY_DIVISOR;
+        long costNanos = hasDigests ? DIGEST_AUDIT_NANOS : estimateCostNanos(officeRowCount);
+        long spacingNanos = Math.min(
+                (long) (intervalNanos * SPREAD_FRACTION / histories.size()),
+                Math.min(officeRowCount, storedRowCount) * MAX_SPACING_NANOS_PER_OFFICE_ROW);
+        nextRoutineNanos = nowNanos + Math.max(spacingNanos, costNanos * ROUTINE_DUTY_DIVISOR);
         return true;
     }
 

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +26,11 @@ final class Auditor {
 
     /** An office reads 250,000 to 400,000 rows a second, so routine audits take under 0.5% of its time. */
     private static final long ROUTINE_INTERVAL_NANOS_PER_ROW = 1_000_000;
+
+    /** A large office is audited more often, so that a whole fleet is within an hour, while that takes under 2% of its time. */
+    private static final Duration MAX_ROUTINE_INTERVAL = Duration.ofMinutes(50);
+
+    private static final long MIN_ROUTINE_INTERVAL_NANOS_PER_ROW = 200_000;
 
     /** How much more often an office is audited when it reports writes by another program. */
     private static final int REQUESTED_FREQUENCY_FACTOR = 30;
@@ -44,7 +48,7 @@ final class Auditor {
 
     private final String officeId;
     private final Supplier<OfficeReport> latestReport;
-    private final AtomicLong lastAuditNanos;
+    private final AuditBudget.OfficeHistory history;
     private final List<Request> queuedRequests = new ArrayList<>();
     private final List<Request> activeRequests = new ArrayList<>();
     private Ledger ledger;
@@ -95,7 +99,7 @@ final class Auditor {
         this.ledger = ledger;
         this.officeId = officeId;
         this.latestReport = latestReport;
-        lastAuditNanos = budget.getLastAuditNanos(officeId);
+        history = budget.getHistory(officeId);
     }
 
     long getRepairedRowCount() {
@@ -134,7 +138,7 @@ final class Auditor {
                     ledger.startComparison(
                             view,
                             Comparison.createFirstQuery(view.getSchema(), false),
-                            !queuedRequests.isEmpty() && !wasRevoked,
+                            queuedRequests.isEmpty() ? Comparison.Method.DIGEST_OR_SCAN : Comparison.Method.SHARED_SCAN,
                             report),
                     report,
                     new ComparisonExchange(link, runtime.createId()));
@@ -207,7 +211,7 @@ final class Auditor {
 
     void onReconciled(boolean comparedAllTables) {
         if (comparedAllTables) {
-            lastAuditNanos.set(runtime.getNanos());
+            history.recordAudit(runtime.getNanos());
         }
         if (unrepairedResult != null) {
             repairedRowCount += unrepairedResult.differences().getDifferenceCount();
@@ -231,16 +235,22 @@ final class Auditor {
 
     private boolean reserveBackgroundAudit() {
         OfficeReport report = latestReport.get();
-        return runtime.getNanos() - lastAuditNanos.get() >= computeIntervalNanos(minInterval, report, backoffCount)
-                && (report.auditRequested()
-                        ? budget.tryReserveRequested(officeId, backoffCount > 0, report.rowCount())
-                        : budget.tryReserveRoutine(report.rowCount()));
+        long intervalNanos = computeIntervalNanos(minInterval, report, backoffCount);
+        long elapsedNanos = runtime.getNanos() - history.getLastAuditNanos();
+        if (report.auditRequested()) {
+            return elapsedNanos >= intervalNanos
+                    && budget.tryReserveRequested(officeId, backoffCount > 0, report.rowCount());
+        }
+        return elapsedNanos >= Math.max(minInterval.toNanos(), history.getDueNanos(intervalNanos))
+                && budget.tryReserveRoutine(intervalNanos, report.rowCount(), ledger.hasDigests());
     }
 
     static long computeIntervalNanos(Duration minInterval, OfficeReport report, int backoffCount) {
         long routineNanos = report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW;
         if (!report.auditRequested()) {
-            return Math.max(minInterval.toNanos(), routineNanos);
+            long maxNanos =
+                    Math.max(MAX_ROUTINE_INTERVAL.toNanos(), report.rowCount() * MIN_ROUTINE_INTERVAL_NANOS_PER_ROW);
+            return Math.max(minInterval.toNanos(), Math.min(routineNanos, maxNanos));
         }
         return Math.min(
                 MAX_REQUESTED_INTERVAL.toNanos(),
@@ -255,7 +265,7 @@ final class Auditor {
         }
         audit = null;
         current.close();
-        lastAuditNanos.set(lastQueryNanos);
+        history.recordAudit(lastQueryNanos);
         DifferenceReport report = current.report();
         AuditResult result = new AuditResult(current.comparison().getRemoteRowCount(), report);
         // An operator's audit clears the office's request like any other, so it must lead to a repair too.

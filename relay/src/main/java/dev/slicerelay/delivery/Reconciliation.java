@@ -119,7 +119,7 @@ final class Reconciliation implements AutoCloseable {
             if (wasRevoked) {
                 ledger.detachView(view);
             }
-            comparison = ledger.startComparison(view, getQuery(), true, builder);
+            comparison = ledger.startComparison(view, getQuery(), Comparison.Method.DIGEST_OR_SHARED_SCAN, builder);
         }
         comparison.processAnswer(answer);
         if (comparison.isComplete()) {

@@ -6,6 +6,7 @@ import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.ledger.compare.Comparison;
+import dev.slicerelay.ledger.compare.DigestMaintainer;
 import dev.slicerelay.ledger.compare.SharedScan;
 import dev.slicerelay.ledger.compare.SliceHasher;
 import dev.slicerelay.ledger.log.MembershipLog;
@@ -77,6 +78,7 @@ public final class Ledger {
     private final List<Slices.LayoutHorizons> layoutHorizons;
     private final TableIndexes tableIndexes;
     private final LivePlanner livePlanner;
+    private final DigestMaintainer digests;
 
     /** The batches up to this horizon may have other table indexes or layouts than {@link #schema}. */
     private final long lastConversionHorizon;
@@ -115,6 +117,7 @@ public final class Ledger {
                 new MembershipLog.Options(options.logRetention(), options.segmentBytes(), options.random()));
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
+        digests = new DigestMaintainer(slices, schema, tableIndexes, window, readLock, options, () -> hasSuccessor);
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();
     }
@@ -132,6 +135,7 @@ public final class Ledger {
         recorded = predecessor.recorded;
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
+        digests = new DigestMaintainer(slices, schema, tableIndexes, window, readLock, options, () -> hasSuccessor);
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = Math.max(
                 findLastConversionHorizon(),
@@ -159,6 +163,7 @@ public final class Ledger {
      */
     public Ledger createSuccessor(Schema nextSchema) {
         hasSuccessor = true;
+        digests.discardDigests();
         return new Ledger(this, nextSchema);
     }
 
@@ -193,6 +198,7 @@ public final class Ledger {
     public void releaseHorizons(Releaser releaser) {
         long nowNanos = options.nanoClock().getAsLong();
         sharedRows.evictUnusedRows();
+        digests.scheduleStep();
         BatchWindow.Bounds bounds = window.evictBatches(nowNanos, options.getWindowBytes());
         sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
@@ -355,15 +361,19 @@ public final class Ledger {
         return new PlanBuilder(directory, options, getSchema(), getImages());
     }
 
-    /**
-     * Starts a comparison of {@code view} that expects the answer to {@code firstQuery}. The caller closes it.
-     *
-     * @param sharesScans whether to spend memory on scans that the comparisons of other offices can use too
-     */
+    /** Returns whether an audit of an exact office would read none of its rows. */
+    public boolean hasDigests() {
+        return digests.isComplete();
+    }
+
+    /** Starts a comparison of {@code view} that expects the answer to {@code firstQuery}. The caller closes it. */
     public Comparison startComparison(
-            SliceView view, ComparisonQuery firstQuery, boolean sharesScans, DifferenceSink sink) {
+            SliceView view, ComparisonQuery firstQuery, Comparison.Method method, DifferenceSink sink) {
         SliceHasher hasher = new SliceHasher(
-                view, window, sharesScans && !view.isDetached() ? this::joinSharedScan : Optional::empty);
+                view,
+                window,
+                method.sharesScans() && !view.isDetached() ? this::joinSharedScan : Optional::empty,
+                method.usesDigests() ? digests : null);
         return new Comparison(hasher, firstQuery, sink, createSpillBuffer());
     }
 
@@ -374,8 +384,8 @@ public final class Ledger {
 
     /** Compares {@code view} with rows that this process can read. */
     public void compareRows(SliceView view, RowSource rows, DifferenceSink sink) {
-        try (Comparison comparison =
-                        startComparison(view, Comparison.createFirstQuery(view.getSchema(), false), false, sink);
+        try (Comparison comparison = startComparison(
+                        view, Comparison.createFirstQuery(view.getSchema(), false), Comparison.Method.SCAN, sink);
                 ComparisonScanner scanner = new ComparisonScanner(view.getSchema(), rows, createSpillBuffer())) {
             while (!comparison.isComplete()) {
                 comparison.processAnswer(scanner.computeAnswer(comparison.getQuery()));

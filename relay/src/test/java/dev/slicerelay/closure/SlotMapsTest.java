@@ -113,7 +113,7 @@ class SlotMapsTest {
     }
 
     private ChangeSet writeChangeSet(Entry[] entries, int slotLimit) {
-        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker);
+        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker.delta(), worker.prefetcher());
         for (int index = 0; index < entries.length; index++) {
             Entry entry = entries[index];
             writer.addEntry(index, 1, entry.hasNewVersion() ? 2 : 1, entry.oldSet(), entry.newSet());

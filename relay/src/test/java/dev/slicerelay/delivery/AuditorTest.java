@@ -17,7 +17,10 @@ class AuditorTest {
         "300000, true, 4, 160",
         "3000000, true, 4, 180",
         "13000000, true, 0, 180",
-        "3000000, false, 4, 3000"
+        "300000, false, 0, 300",
+        "3000000, false, 4, 3000",
+        "6000000, false, 0, 3000",
+        "100000000, false, 0, 20000"
     })
     void requestedAuditsBackOffToAtMostThreeMinutes(
             long rowCount, boolean requested, int backoffCount, long expectedSeconds) {

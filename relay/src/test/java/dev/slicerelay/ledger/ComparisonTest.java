@@ -105,8 +105,8 @@ class ComparisonTest {
                     LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
             IdCollector collector = new IdCollector(sliceStore.getImages(), new EnumMap<>(Operation.class));
             try (SliceView view = ledger.openView("1");
-                    Comparison comparison =
-                            ledger.startComparison(view, Comparison.createFirstQuery(SCHEMA, true), true, collector);
+                    Comparison comparison = ledger.startComparison(
+                            view, Comparison.createFirstQuery(SCHEMA, true), Comparison.Method.SHARED_SCAN, collector);
                     ComparisonScanner scanner =
                             new ComparisonScanner(SCHEMA, remoteRows, new SpillBuffer(directory, 1000))) {
                 while (!comparison.isComplete()) {

@@ -29,6 +29,25 @@ public final class Comparison implements AutoCloseable {
     private ComparisonQuery query;
     private List<DiscardedRows> discardedRows = List.of();
 
+    /** How a comparison may avoid reading the rows of its slice. */
+    public enum Method {
+        /** It reads them by itself. */
+        SCAN,
+        /** It spends memory on scans that the comparisons of other offices can use too. */
+        SHARED_SCAN,
+        /** It trusts a maintained digest that equals the remote one, and otherwise is a {@link #SCAN}. */
+        DIGEST_OR_SCAN,
+        DIGEST_OR_SHARED_SCAN;
+
+        public boolean usesDigests() {
+            return this == DIGEST_OR_SCAN || this == DIGEST_OR_SHARED_SCAN;
+        }
+
+        public boolean sharesScans() {
+            return this == SHARED_SCAN || this == DIGEST_OR_SHARED_SCAN;
+        }
+    }
+
     /** Takes ownership of {@code storage}, and expects the answer to {@code firstQuery}. */
     public Comparison(SliceHasher hasher, ComparisonQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
         this.storage = storage;

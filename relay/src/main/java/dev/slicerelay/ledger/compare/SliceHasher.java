@@ -6,7 +6,9 @@ import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -25,7 +27,17 @@ public final class SliceHasher {
 
     private long changedAfterHorizon;
 
-    public SliceHasher(SliceView view, BatchWindow window, Supplier<Optional<SharedScan>> scanSupplier) {
+    private final @Nullable DigestMaintainer maintainer;
+
+    /** By table. It is empty if they were not available, and null until their first use. */
+    private long @Nullable [] digests;
+
+    public SliceHasher(
+            SliceView view,
+            BatchWindow window,
+            Supplier<Optional<SharedScan>> scanSupplier,
+            @Nullable DigestMaintainer maintainer) {
+        this.maintainer = maintainer;
         this.view = view;
         this.window = window;
         this.scanSupplier = scanSupplier;
@@ -36,6 +48,30 @@ public final class SliceHasher {
 
     SliceView getView() {
         return view;
+    }
+
+    /** Returns the digest of {@code table} if that needs no scan. */
+    OptionalLong findDigest(int table) {
+        if (digests == null) {
+            digests = maintainer == null
+                    ? new long[0]
+                    : maintainer.findDigests(view).orElse(new long[0]);
+        }
+        return table < digests.length ? OptionalLong.of(digests[table]) : OptionalLong.empty();
+    }
+
+    /** Unlike {@link #findDigest}, it starts no computation of digests, which first loads do not need. */
+    boolean isKnownEmpty(int table) {
+        return maintainer != null
+                && maintainer.isComplete()
+                && findDigest(table).equals(OptionalLong.of(0));
+    }
+
+    /** Checks {@link #findDigest} against the result of a scan. */
+    void verifyDigest(int table, long scannedDigest) {
+        if (maintainer != null && findDigest(table).orElse(scannedDigest) != scannedDigest) {
+            maintainer.reportWrongDigest(table);
+        }
     }
 
     /** Visits each of the slice's rows of {@code table} once. */

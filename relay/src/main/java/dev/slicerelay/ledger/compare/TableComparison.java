@@ -24,11 +24,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares one table of a {@link SliceView} with a remote one, in one scan of the view if they are equal and two otherwise.
+ * Compares one table of a {@link SliceView} with a remote one, in at most one scan of the view if they are equal and two otherwise.
  *
  * <p>It descends a tree of key hash buckets: the whole table, up to 2^{@value #MIDDLE_DEPTH} buckets, and leaves of at least
  * {@value #LEAF_ROW_COUNT} rows on average. The remote row count sets the depth of the leaves, so the first scan computes
@@ -98,8 +99,11 @@ final class TableComparison {
     private void compareWholeTable(ByteReader answer) {
         remoteRowCount = answer.readInt(Integer.MAX_VALUE);
         long remoteDigest = answer.readFixedLong() + remoteRowCount;
-        if (remoteRowCount == 0) {
+        if (remoteRowCount == 0 && !hasher.isKnownEmpty(tableIndex)) {
             view.scanRows(tableIndex, -1, (row, address) -> sink.insertRow(tableIndex, row, address));
+            return;
+        }
+        if (remoteRowCount == 0 || hasher.findDigest(tableIndex).equals(OptionalLong.of(remoteDigest))) {
             return;
         }
         int leafCount =
@@ -111,7 +115,9 @@ final class TableComparison {
             int leaf = bucket >>> (ComparisonQuery.MAX_DEPTH - leafDepth);
             digests.put(leaf, digests.get(leaf) + hash + 1);
         });
-        if (sumDigests(digests, 0, 0) != remoteDigest) {
+        long localDigest = sumDigests(digests, 0, 0);
+        hasher.verifyDigest(tableIndex, localDigest);
+        if (localDigest != remoteDigest) {
             leafDigests = storage.writeBytes(bytes.array());
             differentBuckets.set(0);
             differentRowCount = remoteRowCount;

@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger.window;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
@@ -114,6 +116,10 @@ public final class BatchWindow {
         return new Pin(batch);
     }
 
+    public synchronized Pin pinHead() {
+        return requireNonNull(pinHorizon(head.getPosition().horizon()));
+    }
+
     /**
      * Evicts the unpinned batches that have expired, and the oldest batches that no active pin holds until batches and plans fit
      * in {@code maxByteCount}. Half of that is always left to batches, without which no office could be served live.
@@ -177,7 +183,7 @@ public final class BatchWindow {
         }
 
         /** Allows the window to revoke this pin. Its owner must read nothing until {@link #tryResume} succeeds. */
-        void suspend() {
+        public void suspend() {
             synchronized (BatchWindow.this) {
                 if (batch != null) {
                     suspendedPins.add(this);
@@ -186,7 +192,7 @@ public final class BatchWindow {
         }
 
         /** Ends a suspension, or returns false if the pin was revoked. */
-        boolean tryResume() {
+        public boolean tryResume() {
             synchronized (BatchWindow.this) {
                 suspendedPins.remove(this);
                 return batch != null;

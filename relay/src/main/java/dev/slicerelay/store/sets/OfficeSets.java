@@ -20,6 +20,9 @@ public interface OfficeSets {
     /** Loads what a test for {@code slot} reads of the first {@code count} sets. Overwrites the element at {@code count}. */
     void prefetchSlot(int[] sets, int count, int slot);
 
+    /** Returns a comparer of sets for one thread, which must exclude the writer while it compares. */
+    SetDelta createDelta();
+
     /** Ends a chain of set ids at the members of those sets. */
     void prefetchSets(Prefetcher sets);
 

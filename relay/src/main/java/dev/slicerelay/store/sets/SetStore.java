@@ -224,6 +224,11 @@ public final class SetStore implements OfficeSets {
     }
 
     @Override
+    public SetDelta createDelta() {
+        return new SetDelta(this);
+    }
+
+    @Override
     public void copyWords(int set, long[] words) {
         Arrays.fill(words, set == ALL ? -1L : 0);
         addWords(set, words);

@@ -139,7 +139,7 @@ class SharedScanTest {
         try (Comparison comparison = ledger.startComparison(
                 expected.view(),
                 Comparison.createFirstQuery(SCHEMA, false),
-                true,
+                Comparison.Method.SHARED_SCAN,
                 new DifferenceReport(expected.view()))) {
             comparison.processAnswer(answer.toByteArray());
             assertThat(comparison.getQuery().scopes())
