@@ -2,11 +2,9 @@ package dev.slicerelay.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/**
- * What a relay found when it compared new keys with the ones that they replaced, in all rows of their tables. An office cannot know
- * that for a row which it does not hold. Two columns have no entry if the relay has not seen the change, or could not decide.
- */
+/** Whether each replaced key column was copied or renumbered, in the form that an office of release 0.3.0 needs. */
 public record KeyComparisons(List<Entry> entries) {
     public static final KeyComparisons NONE = new KeyComparisons(List.of());
 
@@ -17,33 +15,34 @@ public record KeyComparisons(List<Entry> entries) {
         entries = List.copyOf(entries);
     }
 
-    /** Returns whether equal values of the two columns have equal encodings. */
-    public static boolean mayBeCopy(Column copy, Column original) {
-        return copy.kind() == original.kind()
-                && (copy.kind() == ValueKind.INTEGER || copy.sqlType().equals(original.sqlType()));
-    }
-
-    public boolean isCopy(Table table, Column previous, Column column) {
-        return entries.contains(new Entry(table.id(), previous.id(), column.id(), true));
-    }
-
-    /** Returns whether a key column of {@code table} differs from one of {@code previousColumns} that it has replaced. */
-    public boolean isRenumbered(Table table, List<Column> previousColumns) {
-        return table.getColumns(table.keyColumns()).stream()
-                .anyMatch(column -> previousColumns.stream()
-                        .anyMatch(previous ->
-                                entries.contains(new Entry(table.id(), previous.id(), column.id(), false))));
+    /** Adds a change of a table's key, for which {@code isCopy} is empty if it is unknown. That release compares only equal types. */
+    public KeyComparisons withMigration(long tableId, KeyFormat previous, KeyFormat next, Optional<Boolean> isCopy) {
+        KeyComparisons result = this;
+        for (int index = 0; index < next.columns().size(); index++) {
+            Column column = next.columns().get(index);
+            if (previous.columns().stream().anyMatch(other -> other.id() == column.id())) {
+                continue;
+            }
+            result = result.withoutColumn(tableId, column.id());
+            if (isCopy.isPresent()
+                    && previous.columns().size() == next.columns().size()
+                    && previous.columns().get(index).kind() == column.kind()) {
+                result = result.withEntry(
+                        new Entry(tableId, previous.columns().get(index).id(), column.id(), isCopy.get()));
+            }
+        }
+        return result;
     }
 
     /** Removes the entries about a column that enters the key, because its values may have changed since it last did. */
-    public KeyComparisons withoutColumn(long tableId, int columnId) {
+    private KeyComparisons withoutColumn(long tableId, int columnId) {
         return new KeyComparisons(entries.stream()
                 .filter(entry -> entry.tableId() != tableId || entry.columnId() != columnId)
                 .toList());
     }
 
     /** Adds {@code added}, and what it implies for earlier keys, which an offline office may still have. */
-    public KeyComparisons withEntry(Entry added) {
+    private KeyComparisons withEntry(Entry added) {
         List<Entry> result = new ArrayList<>(entries);
         result.add(added);
         for (Entry entry : entries) {

@@ -2,6 +2,8 @@ package dev.slicerelay.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+
 /**
  * Builds row images, one value at a time in column order. Reusable; not thread-safe.
  *
@@ -29,8 +31,13 @@ public final class RowWriter {
 
     /** Returns the key of {@code row}, which has all columns of {@code table}. */
     public static byte[] encodeKey(Table table, Row row) {
-        RowWriter writer = new RowWriter(table.keyColumns().size());
-        for (int column : table.keyColumns()) {
+        return encodeColumns(row, table.keyColumns());
+    }
+
+    /** Returns the image of some {@code columns} of {@code row}. */
+    public static byte[] encodeColumns(Row row, List<Integer> columns) {
+        RowWriter writer = new RowWriter(columns.size());
+        for (int column : columns) {
             writer.addValue(row, column);
         }
         return writer.finishRow();

@@ -10,4 +10,7 @@ public enum Capability {
 
     /** The office evaluates every part of {@link Message.RemovalLimits}, in every way of applying a delivery. */
     REMOVAL_CHECK,
+
+    /** The office uses {@link Message.KeyOrigins} and {@link Message.DeclaredKey}, and ignores {@link Message.ComparedKeys}. */
+    KEY_ORIGINS,
 }

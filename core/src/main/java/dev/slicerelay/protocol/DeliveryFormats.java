@@ -1,6 +1,8 @@
 package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyDeclaration;
+import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.protocol.Message.Begin;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Message.ChunkContinuation;
@@ -53,6 +55,27 @@ final class DeliveryFormats {
                     ComparedKeys.class,
                     (m, output) -> m.comparisons().writeEntries(output.getOutput()),
                     input -> new ComparedKeys(KeyComparisons.readEntries(input.getInput()))),
+            new MessageFormat<>(
+                    27,
+                    Message.DeclaredKey.class,
+                    (m, output) -> output.writeFields(m.table())
+                            .writeEnum(EnumCodes.KEY_MATCH, m.declaration().match())
+                            .writeFields(m.declaration().columns()),
+                    input -> new Message.DeclaredKey(
+                            input.readInt(),
+                            new KeyDeclaration(
+                                    input.readEnum(EnumCodes.KEY_MATCH),
+                                    input.getInput().readList(input::readInt)))),
+            new MessageFormat<>(
+                    26,
+                    Message.KeyOrigins.class,
+                    (m, output) -> output.writeFields(m.table(), m.previousFormatHash(), m.isCopy())
+                            .writeRecords(m.origins(), DeliveryFormats::writeOrigin),
+                    input -> new Message.KeyOrigins(
+                            input.readInt(),
+                            input.readLong(),
+                            input.readBoolean(),
+                            input.readRecords(DeliveryFormats::readOrigin))),
             new MessageFormat<>(
                     24,
                     RemovalLimits.class,
@@ -119,5 +142,15 @@ final class DeliveryFormats {
 
     private static TableLimit.RowChanges readChanges(FieldReader input) {
         return new TableLimit.RowChanges(input.readLong(), input.readLong());
+    }
+
+    private static void writeOrigin(KeyOrigin origin, FieldWriter output) {
+        output.writeFields((Object) origin.key())
+                .writeEnum(EnumCodes.KEY_ORIGIN, origin.kind())
+                .writeFields((Object) origin.previousKey());
+    }
+
+    private static KeyOrigin readOrigin(FieldReader input) {
+        return new KeyOrigin(input.readBytes(), input.readEnum(EnumCodes.KEY_ORIGIN), input.readBytes());
     }
 }

@@ -1,6 +1,8 @@
 package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.KeyDeclaration;
+import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.Message.Hello.Availability;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
@@ -44,6 +46,12 @@ record EnumCodes<E extends Enum<E>>(
             List.of(ExceptionEntry.Effect.MISSING, ExceptionEntry.Effect.OUTDATED, ExceptionEntry.Effect.EXTRA),
             3,
             null);
+
+    static final EnumCodes<KeyOrigin.Kind> KEY_ORIGIN = new EnumCodes<>(
+            List.of(KeyOrigin.Kind.KNOWN, KeyOrigin.Kind.NEW, KeyOrigin.Kind.UNKNOWN), 0, KeyOrigin.Kind.UNKNOWN);
+
+    static final EnumCodes<KeyDeclaration.Match> KEY_MATCH = new EnumCodes<>(
+            List.of(KeyDeclaration.Match.COPY, KeyDeclaration.Match.COLUMNS, KeyDeclaration.Match.NONE), 0, null);
 
     int getCode(E constant, int version) {
         int code = constants.indexOf(constant);

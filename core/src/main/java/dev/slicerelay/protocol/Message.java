@@ -2,6 +2,9 @@ package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyDeclaration;
+import dev.slicerelay.model.KeyFormat;
+import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import java.util.BitSet;
@@ -139,6 +142,17 @@ public sealed interface Message {
 
     /** Follows a schema in {@link Welcome} or {@link NewSchema}, if the office has {@link Capability#COMPARED_KEYS} and the relay has compared a key. */
     record ComparedKeys(KeyComparisons comparisons) implements Message {}
+
+    /**
+     * Precedes the {@link Commit} of a delivery in which rows of {@code table} have other keys than at its start. A table may have several.
+     *
+     * @param previousFormatHash the {@link KeyFormat#computeHash} of the previous keys
+     * @param isCopy whether a row that no message lists had a key with the text of its present one
+     */
+    record KeyOrigins(int table, long previousFormatHash, boolean isCopy, List<KeyOrigin> origins) implements Message {}
+
+    /** Precedes the {@link Commit} of a delivery that may need the operator's {@code declaration} for {@code table}. */
+    record DeclaredKey(int table, KeyDeclaration declaration) implements Message {}
 
     /** Precedes the closing of a connection by the relay. */
     record Rejection(Reason reason, String detail) implements Message {

@@ -8,6 +8,8 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyDeclaration;
+import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
@@ -179,6 +181,16 @@ class CodecTest {
                 new Message.ChunkPrefix(Integer.MAX_VALUE, random.nextInt(Integer.MAX_VALUE), "digest"),
                 new Message.ChunkContinuation(),
                 new Message.ComparedKeys(KeyComparisons.NONE),
+                new Message.KeyOrigins(
+                        random.nextInt(1000),
+                        random.nextLong(),
+                        random.nextBoolean(),
+                        List.of(
+                                KeyOrigin.forKnownRow(new byte[] {1, 2}, new byte[] {3}),
+                                KeyOrigin.forNewRow(new byte[] {4}),
+                                KeyOrigin.forUnknownRow(new byte[] {5}))),
+                new Message.DeclaredKey(
+                        random.nextInt(1000), new KeyDeclaration(KeyDeclaration.Match.COLUMNS, List.of(2, 0))),
                 new Message.RemovalLimits(
                         List.of(
                                 new TableLimit(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -48,6 +49,7 @@ final class DeliveryReceiver {
     private boolean hasPartialChunk;
 
     private boolean hasCommittedOnConnection;
+    private @Nullable DeliveredKeys keys;
     private Instant receiveTime = Instant.EPOCH;
 
     /** The delivery in the spool. An {@code id} of 0 cannot resume. */
@@ -93,6 +95,7 @@ final class DeliveryReceiver {
 
     void beginDelivery(Message.Begin begin, Schema schema) {
         setRemovalLimits(Message.RemovalLimits.NONE);
+        clearKeys();
         if (begin.firstChunkIndex() == 0) {
             spool.clear();
             spool.checkUsableSpace(begin.expectedRowCount());
@@ -117,6 +120,25 @@ final class DeliveryReceiver {
     void setRemovalLimits(Message.RemovalLimits limits) {
         cancelStreaming();
         database.setRemovalLimits(limits);
+    }
+
+    /** Returns the keys of the delivery, for an addition. Cancels a {@link StreamingApply}, which has begun without them. */
+    DeliveredKeys getKeys() {
+        cancelStreaming();
+        if (keys == null) {
+            keys = new DeliveredKeys();
+            database.setDeliveredKeys(keys);
+        }
+        return keys;
+    }
+
+    private void clearKeys() {
+        try (DeliveredKeys previous = keys) {
+            keys = null;
+            if (previous != null) {
+                database.setDeliveredKeys(new DeliveredKeys());
+            }
+        }
     }
 
     void receiveChunk(Message.Chunk chunk) {
@@ -228,6 +250,7 @@ final class DeliveryReceiver {
         reception = null;
         transfer = null;
         spool.clear();
+        clearKeys();
     }
 
     void cancelStreamingIfStalled(long nowMillis, long lastMessageMillis) {

@@ -1,6 +1,6 @@
 package dev.slicerelay.office;
 
-import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
@@ -252,8 +252,14 @@ public final class OfficeSession implements AutoCloseable {
             case Message.Welcome welcome
             when connection instanceof AwaitingWelcome(RelayLink link) -> acceptWelcome(welcome, link);
             case Message.NewSchema(Schema schema) -> replaceSchema(schema);
-            case Message.ComparedKeys(KeyComparisons keys)
-            when connection instanceof Welcomed -> database.setKeyComparisons(keys);
+            // Only a relay of release 0.3.0 sends it.
+            case Message.ComparedKeys _ -> {}
+            case Message.KeyOrigins origins
+            when receiver.isReceiving()
+                    && origins.table() < requireWelcomed().schema().tables().size() ->
+                receiver.getKeys().addOrigins(origins);
+            case Message.DeclaredKey(int table, KeyDeclaration declaration)
+            when receiver.isReceiving() -> receiver.getKeys().addDeclaration(table, declaration);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk
             when receiver.isReceiving()
@@ -292,7 +298,7 @@ public final class OfficeSession implements AutoCloseable {
             throw new MalformedDataException("the relay sent no schema to an office that has none");
         }
         nextFreshnessCheckMillis = getNowMillis();
-        database.setKeyComparisons(KeyComparisons.NONE);
+
         relayAcceptedMicros = welcome.acceptedMicros();
         positionAcceptedMicros = Math.min(positionAcceptedMicros, relayAcceptedMicros);
         connection = new Welcomed(

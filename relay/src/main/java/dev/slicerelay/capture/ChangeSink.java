@@ -1,6 +1,6 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.model.KeyWrites;
+import dev.slicerelay.keys.KeyEvidence;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import java.sql.SQLException;
@@ -51,10 +51,8 @@ public interface ChangeSink extends RowSink {
     /** Starts a batch under {@code definition}, whose table indexes later calls use. Without a preparation, the commit does that work. */
     void changeDefinition(Definition definition);
 
-    /** As {@link #changeDefinition(Definition)}, with what the batch's records show about the keys that it replaces. */
-    default void changeDefinition(Definition definition, List<KeyWrites> keyWrites) {
-        changeDefinition(definition);
-    }
+    /** Announces what the next batch's records show about changed keys, before that batch starts. */
+    default void expectKeyChanges(KeyEvidence evidence) {}
 
     void commitBatch(Position position);
 

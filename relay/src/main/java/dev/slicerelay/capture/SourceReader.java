@@ -1,12 +1,12 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.model.KeyWrites;
+import dev.slicerelay.keys.KeyEvidence;
+import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.BitSet;
-import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -19,9 +19,9 @@ public interface SourceReader {
     interface Changes {
         void emitChanges(ChangeSink sink) throws IOException;
 
-        /** Returns what the batch's records show about the keys that it replaces. */
-        default List<KeyWrites> listKeyWrites() {
-            return List.of();
+        /** Returns what the batch's records show about changed keys. The reader closes it. */
+        default KeyEvidence getKeyEvidence() {
+            return KeyEvidence.forUpdates(new KeyUpdates());
         }
     }
 

@@ -2,11 +2,7 @@ package dev.slicerelay.closure;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.model.Column;
-import dev.slicerelay.model.KeyComparisons;
-import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.SchemaDiff;
-import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.StoreResources;
@@ -130,33 +126,6 @@ final class KeyGraph implements AutoCloseable {
             throw new IllegalArgumentException("table " + pendingTable.rows.table.getDisplayName() + " is not pending");
         }
         return pendingTable;
-    }
-
-    /** Returns {@code known} with the keys that {@code next} replaces. It can compare only those of a pending definition. */
-    KeyComparisons compareKeys(KeyComparisons known, Definition next, List<KeyWrites> keyWrites) {
-        SchemaDiff diff = SchemaDiff.between(active.definition().schema(), next.schema());
-        KeyComparisons result = known;
-        for (int index : findMissingTables(next).stream().toArray()) {
-            if (diff.getPreviousIndex(index) == SchemaDiff.ABSENT
-                    || !diff.getTable(index).hasConclusiveIds()) {
-                continue;
-            }
-            StoredTable previous = active.tables().get(diff.getPreviousIndex(index)).rows;
-            Table table = next.schema().getTable(index);
-            List<Integer> previousIds = previous.table.getColumns(previous.table.keyColumns()).stream()
-                    .map(Column::id)
-                    .toList();
-            for (Column column : table.getColumns(table.keyColumns())) {
-                if (!previousIds.contains(column.id())) {
-                    result = result.withoutColumn(table.id(), column.id());
-                }
-            }
-            if (pending != null && pending.definition().id() == next.id()) {
-                result = KeyComparer.compareKeys(
-                        result, previous, pending.tables().get(index).rows, keyWrites);
-            }
-        }
-        return result;
     }
 
     void abandonPreparation() {

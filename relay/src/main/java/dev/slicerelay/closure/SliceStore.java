@@ -3,8 +3,6 @@ package dev.slicerelay.closure;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.model.KeyComparisons;
-import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
@@ -68,7 +66,7 @@ public final class SliceStore implements Slices, AutoCloseable {
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile State state = State.LOADING;
-    private volatile KeyComparisons keyComparisons = KeyComparisons.NONE;
+
     private BatchWriter writer;
     private boolean acceptsPendingRows;
     private @Nullable CompletableFuture<Position> checkpoint;
@@ -132,10 +130,7 @@ public final class SliceStore implements Slices, AutoCloseable {
         SliceStore sliceStore =
                 new SliceStore(resources, saved, table -> TableGraph.readState(input, table, resources));
         sliceStore.offices.readState(input);
-        // An optional suffix, which checkpoints of 0.2.0 lack.
-        if (input.hasRemaining()) {
-            sliceStore.keyComparisons = KeyComparisons.readEntries(input);
-        }
+
         resources.getSets().reserveSpareMemory();
         sliceStore.state = State.AWAITING_DEFINITION;
         if (saved.id() == definition.id()) {
@@ -228,17 +223,13 @@ public final class SliceStore implements Slices, AutoCloseable {
      * since they were loaded if {@code next} was pending.
      */
     public void changeDefinition(Definition next) {
-        changeDefinition(next, List.of());
-    }
 
-    /** As {@link #changeDefinition(Definition)}. {@code keyWrites} start at the last commit. */
-    public void changeDefinition(Definition next, List<KeyWrites> keyWrites) {
         requireChangeable(next, "changeDefinition");
         state = State.WRITING;
         acceptsPendingRows = false;
         boolean addsOfficesTable =
                 next.officesTableReplicated() && !getDefinition().officesTableReplicated();
-        runWrite(() -> keyComparisons = graph.compareKeys(keyComparisons, next, keyWrites));
+
         runWrite(() -> graph.activateDefinition(next));
         if (addsOfficesTable) {
             // It is new to offices, which may have the rows of another table under its name.
@@ -396,7 +387,7 @@ public final class SliceStore implements Slices, AutoCloseable {
             SavedDefinition.writeDefinition(getDefinition(), output);
             getTables().forEach(table -> table.writeState(output));
             offices.writeState(output);
-            keyComparisons.writeEntries(output);
+
             graph.flushAllocators();
             checkpoint = resources.startCheckpoint(output.toByteArray());
         }
@@ -453,11 +444,6 @@ public final class SliceStore implements Slices, AutoCloseable {
     @Override
     public Definition getDefinition() {
         return graph.getActive().definition();
-    }
-
-    @Override
-    public KeyComparisons getKeyComparisons() {
-        return keyComparisons;
     }
 
     @Override

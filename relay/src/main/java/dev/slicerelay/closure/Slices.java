@@ -1,6 +1,5 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.OfficeSets;
@@ -35,11 +34,6 @@ public interface Slices {
     record LayoutHorizons(long creation, long conversion, long comparison) {}
 
     Definition getDefinition();
-
-    /** Returns the comparisons of the keys that this store has seen replaced. Thread-safe. */
-    default KeyComparisons getKeyComparisons() {
-        return KeyComparisons.NONE;
-    }
 
     RowImages getImages();
 

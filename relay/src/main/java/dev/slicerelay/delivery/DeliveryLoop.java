@@ -88,8 +88,8 @@ final class DeliveryLoop {
                         hello.officeId(), schema.committedHash(), schema.needsMigration() ? null : schema.schema());
         slot = officeSlot;
         positionUsable = isPositionUsable;
-        keySender.setAccepted(office.hasCapability(Capability.COMPARED_KEYS));
-        keySender.sendChanges(link, schema, slice.getLedger().getKeyComparisons());
+        keySender.setAccepted(!office.hasCapability(Capability.KEY_ORIGINS));
+        keySender.sendChanges(link, schema, slice.getLedger().getKeyLog().getComparisons());
         machine.awaitWork(inheritedWork, true, work -> {
             if (!slice.getPlanner().canResume(work, hello) || !gate.admitWork(work)) {
                 machine.discardWork(work);
@@ -261,7 +261,7 @@ final class DeliveryLoop {
         Ledger ledger = slice.getLedger();
         auditor.switchLedger(ledger);
         link.send(new Message.NewSchema(ledger.getSchema()));
-        keySender.sendChanges(link, slice.getSchema(), ledger.getKeyComparisons());
+        keySender.sendChanges(link, slice.getSchema(), ledger.getKeyLog().getComparisons());
         link.flush();
         return true;
     }

@@ -57,7 +57,7 @@ sealed interface DeliveryWork extends AutoCloseable {
     }
 
     /** A transfer is under way, with {@code chunks} encoded and not yet sent. */
-    record Sending(Transfer transfer, List<Message.Chunk> chunks) implements DeliveryWork {
+    record Sending(Transfer transfer, List<? extends Message> messages) implements DeliveryWork {
         Sending(Transfer transfer) {
             this(transfer, List.of());
         }

@@ -3,7 +3,7 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.protocol.Message;
 
-/** Sends {@link Message.ComparedKeys} on one connection, if its office accepts that and has a migration to make. */
+/** Sends {@link Message.ComparedKeys} on one connection, if its office is of release 0.3.0 and has a migration to make. */
 final class KeyComparisonSender {
     private KeyComparisons sent = KeyComparisons.NONE;
     private boolean isAccepted;

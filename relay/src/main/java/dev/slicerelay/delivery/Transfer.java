@@ -45,6 +45,7 @@ final class Transfer implements AutoCloseable {
     private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
 
     private List<DiscardedRows> discardedRows = List.of();
+    private @Nullable KeyOriginScanner keyOrigins;
     private long requiredHorizon;
     private boolean omitsValues;
     private boolean hasBudgetRequest;
@@ -178,6 +179,7 @@ final class Transfer implements AutoCloseable {
             plans.removeLast().close();
         }
         filter.rewindTo(chunkIndex);
+        keyOrigins = null;
         requiredHorizon = connectionHorizon;
         omitsValues = mayOmitValues && !isFromComparison();
         return new Message.Begin(
@@ -187,7 +189,15 @@ final class Transfer implements AutoCloseable {
                 plans.stream().mapToLong(Plan::getRowCount).sum());
     }
 
-    /** Returns whether only the commit remains. */
+    /** Returns the origins that follow the chunks on this connection. The transfer must be complete. */
+    KeyOriginScanner getKeyOrigins() {
+        if (keyOrigins == null) {
+            keyOrigins = new KeyOriginScanner(ledger, encoder, officeId, from, plans);
+        }
+        return keyOrigins;
+    }
+
+    /** Returns whether all chunks have been sent. */
     boolean isComplete() {
         return isPlanSent() && !isStale();
     }

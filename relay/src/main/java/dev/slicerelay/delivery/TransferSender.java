@@ -8,6 +8,7 @@ import dev.slicerelay.delivery.DeliveryState.AwaitingTurn;
 import dev.slicerelay.delivery.DeliveryState.AwaitingWritable;
 import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.ProtocolViolationException;
 import java.time.Duration;
@@ -171,7 +172,9 @@ final class TransferSender {
                 limiter.prepareLimits(transfer, schema);
                 return new DeliveryWork.Sending(transfer);
             });
-        } else if (transfer.isComplete()) {
+        } else if (transfer.isComplete()
+                && (!office.hasCapability(Capability.KEY_ORIGINS)
+                        || transfer.getKeyOrigins().isFinished())) {
             sendCommit(transfer);
         } else if (transfer.needsCatchUp()) {
             appendCatchUp(transfer);
@@ -221,7 +224,11 @@ final class TransferSender {
                         : runtime.bulkExecutor(),
                 transfer,
                 () -> new DeliveryWork.Sending(
-                        transfer, transfer.encodeChunks(services.options().turnBytes())));
+                        transfer,
+                        transfer.isComplete()
+                                ? transfer.getKeyOrigins().readMessage().stream()
+                                        .toList()
+                                : transfer.encodeChunks(services.options().turnBytes())));
     }
 
     /** Runs {@code step}, which returns either the same transfer or the work that replaces it. */
@@ -233,7 +240,7 @@ final class TransferSender {
                 office.executor().scheduleTask(() -> continueTransfer(transfer), BUDGET_POLL_NANOS);
             } else if (next instanceof DeliveryWork.Sending sending) {
                 requireNonNull(throttle).onStepEncoded(transfer.getSentByteCount() - startByteCount);
-                sending.chunks().forEach(link::send);
+                sending.messages().forEach(link::send);
                 transfer.releaseBudget();
                 continueTransfer(transfer);
             } else {

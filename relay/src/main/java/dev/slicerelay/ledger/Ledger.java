@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.keys.KeyLog;
 import dev.slicerelay.ledger.compare.Comparison;
 import dev.slicerelay.ledger.compare.DigestMaintainer;
 import dev.slicerelay.ledger.compare.SharedScan;
@@ -23,7 +24,6 @@ import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.ledger.window.SliceView;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
@@ -71,6 +71,7 @@ public final class Ledger {
     private final LedgerOptions options;
     private final BatchWindow window;
     private final MembershipLog log;
+    private final KeyLog keyLog;
     private final Schema schema;
     private final RowImages images;
     private final SharedRowStore sharedRows;
@@ -115,6 +116,7 @@ public final class Ledger {
                 storeId,
                 position,
                 new MembershipLog.Options(options.logRetention(), options.segmentBytes(), options.random()));
+        keyLog = new KeyLog(directory.resolve("keys"), storeId, position);
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
         digests = new DigestMaintainer(slices, schema, tableIndexes, window, readLock, options, () -> hasSuccessor);
@@ -132,6 +134,7 @@ public final class Ledger {
         sharedRows = new SharedRowStore(schema, images, options);
         window = predecessor.window;
         log = predecessor.log;
+        keyLog = predecessor.keyLog;
         recorded = predecessor.recorded;
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
@@ -222,8 +225,9 @@ public final class Ledger {
         return window.getHead().getPosition();
     }
 
-    public KeyComparisons getKeyComparisons() {
-        return slices.getKeyComparisons();
+    /** The owner of the store closes it. */
+    public KeyLog getKeyLog() {
+        return keyLog;
     }
 
     public Schema getSchema() {

@@ -8,6 +8,7 @@ import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.FeedSource;
 import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.capture.SourceReader;
+import dev.slicerelay.keys.KeyEvidence;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
@@ -97,7 +98,8 @@ final class FeedCursor implements AutoCloseable {
                 var _ = switchDefinition(source.readDefinitions().active());
                 return;
             }
-            OptionalLong nextDefinitionId = reader.readBatches(this::applyBatch);
+            OptionalLong nextDefinitionId =
+                    reader.readBatches((position, changes) -> applyBatch(position, changes.getKeyEvidence(), changes));
             if (nextDefinitionId.isPresent()) {
                 crossCatalogChange(nextDefinitionId.getAsLong());
             }
@@ -118,15 +120,18 @@ final class FeedCursor implements AutoCloseable {
     }
 
     /** A pause takes effect before the batch, and a resume after it, because the batch may correct what the pause withheld. */
-    private void applyTransition(Position position, DeliveryPolicy policy, SourceReader.Changes changes)
+    private void applyTransition(
+            Position position, DeliveryPolicy policy, KeyEvidence keyEvidence, SourceReader.Changes changes)
             throws IOException {
         sink.applyPolicy(policy.withPausesOf(reader.getPolicy()));
-        applyBatch(position, changes);
+        applyBatch(position, keyEvidence, changes);
         sink.applyPolicy(policy);
     }
 
-    private void applyBatch(Position position, SourceReader.Changes changes) throws IOException {
+    private void applyBatch(Position position, KeyEvidence keyEvidence, SourceReader.Changes changes)
+            throws IOException {
         state = State.INVALID;
+        sink.expectKeyChanges(keyEvidence);
         changes.emitChanges(sink);
         sink.commitBatch(position);
         state = State.FOLLOWING;
@@ -153,7 +158,7 @@ final class FeedCursor implements AutoCloseable {
                 if (!next.schema().equals(current.schema())) {
                     sink.updateIndexes(next);
                 }
-                applyTransition(position, policy, changes);
+                applyTransition(position, policy, changes.getKeyEvidence(), changes);
                 return true;
             });
         }
@@ -179,8 +184,8 @@ final class FeedCursor implements AutoCloseable {
                     preparation = null;
                     lacksRules = false;
                     try (prepared) {
-                        applyTransition(position, policy, _ -> {
-                            sink.changeDefinition(next, changes.listKeyWrites());
+                        applyTransition(position, policy, changes.getKeyEvidence(), _ -> {
+                            sink.changeDefinition(next);
                             prepared.emitChanges();
                             changes.emitChanges(sink);
                         });

@@ -10,9 +10,10 @@ import dev.slicerelay.capture.Retries;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.keys.KeyEvidence;
+import dev.slicerelay.keys.KeyRecorder;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.window.LedgerOptions;
-import dev.slicerelay.model.KeyWrites;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
@@ -62,6 +63,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
     private long nextCheckpointNanos;
+    private @Nullable KeyRecorder keyRecorder;
     private DroppedKeyGuard droppedKeyGuard = new DroppedKeyGuard();
 
     private Consumer<Position> checkpointListener = _ -> {};
@@ -176,11 +178,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void changeDefinition(Definition definition) {
-        changeDefinition(definition, List.of());
-    }
 
-    @Override
-    public void changeDefinition(Definition definition, List<KeyWrites> keyWrites) {
         LoadedStore current = store;
         if (current == null) {
             // The batch completes a partial load, which has no ledger yet.
@@ -189,7 +187,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
         }
         // The membership log's recorder reads images in the layout of the store's definition.
         current.ledger().awaitLog();
-        lockSliceStore().changeDefinition(definition, keyWrites);
+        lockSliceStore().changeDefinition(definition);
         switchSchema(definition.getOfficeSchema());
         // A restart from a checkpoint of the previous definition would repeat the preparation.
         nextCheckpointNanos = options.nanoClock().getAsLong();
@@ -212,6 +210,18 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     @Override
+    public void expectKeyChanges(KeyEvidence evidence) {
+        LoadedStore current = store;
+        keyRecorder = current == null || evidence.isEmpty()
+                ? null
+                : new KeyRecorder(
+                        current.ledger().getKeyLog(),
+                        evidence,
+                        new SliceRows(current.sliceStore()),
+                        current.ledger().getHead());
+    }
+
+    @Override
     public void commitBatch(Position position) {
         ChangeSet changes = lockSliceStore().commitBatch(position);
         LoadedStore current = store;
@@ -219,6 +229,10 @@ public final class Replica implements ChangeSink, AutoCloseable {
             unlockSliceStore();
             current = publishStore();
         } else {
+            if (keyRecorder != null) {
+                keyRecorder.finishBatch(position);
+                keyRecorder = null;
+            }
             if (droppedKeyGuard.checkBatch(current.sliceStore(), changes, position.horizon())) {
                 publishPolicy();
             }
@@ -317,7 +331,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     private void closeStore() {
+        LoadedStore loaded = store;
         store = null;
+        keyRecorder = null;
         droppedKeyGuard = new DroppedKeyGuard();
         // A checkpoint that completes late must not describe the next store.
         durablePosition = new AtomicReference<>(Position.NONE);
@@ -326,6 +342,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
         try {
             if (closing != null) {
                 closing.close();
+            }
+            if (loaded != null) {
+                loaded.ledger().getKeyLog().close();
             }
         } finally {
             unlockSliceStore();
@@ -358,6 +377,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     private void maintainStore(LoadedStore current) {
+        current.ledger().getKeyLog().checkReads();
         current.ledger().releaseHorizons(current.sliceStore()::releaseHorizons);
         if (!getDurablePosition().equals(Position.NONE)) {
             checkpointListener.accept(getDurablePosition());
@@ -374,6 +394,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
             return;
         }
         nextCheckpointNanos = options.nanoClock().getAsLong() + checkpointInterval.toNanos();
+        current.ledger().getKeyLog().flushLog(current.ledger().getHead());
         AtomicReference<Position> result = durablePosition;
         checkpoint = current.ledger()
                 .flushLog(getDurablePosition().horizon())

@@ -21,6 +21,7 @@ class ImportRulesTest {
                 "io",
                 "model",
                 "protocol",
+                "keys",
                 "source",
                 "control",
                 "rules",

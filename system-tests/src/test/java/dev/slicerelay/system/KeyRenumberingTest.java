@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.RelayProcess;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,15 +50,16 @@ class KeyRenumberingTest {
     }
 
     @Test
-    void retainedChildKeepsItsLeavingParent() {
+    void retainedChildOfALeavingParentReferencesNoOtherRow() {
         Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
         office.execute("CREATE TABLE note (part_id int REFERENCES part); INSERT INTO note VALUES (1)");
         deliverSql("UPDATE part SET branch_id = 2; UPDATE item SET branch_id = 2 WHERE id = 1");
 
         deliverSql(formatNewColumn("5 - id") + REPLACE_KEY + "UPDATE part SET item_id = 4;" + ADD_FOREIGN_KEY);
 
-        assertThat(office.queryRows("SELECT name FROM part JOIN item ON item.id = item_id"))
-                .containsExactly("n1");
+        assertThat(office.queryRows("SELECT id, item_id FROM part")).containsExactly("1|null");
+        assertThat(office.queryRows("SELECT column_name, value FROM _slicerelay_local_value ORDER BY 1"))
+                .containsExactly("item_id~|1", "shelf|n1");
     }
 
     @Test
@@ -148,14 +149,22 @@ class KeyRenumberingTest {
         assertThat(listParentIdsAfterCopy(formatNewColumn("id"))).containsExactly("2");
     }
 
-    @Test
-    void writesBesideTheSwapDoNotDisproveACopyByARewrite() {
-        List<String> parentIds = listParentIdsAfterCopy(
-                "ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING id;");
+    void copyOfIdenticalRowsThatNoRecordShowsNeedsADeclaration() {
+        fixture.allowWarning("nothing proves which rows");
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        deliverSql("UPDATE item SET name = 'same', price = 0 WHERE id < 4");
 
-        KnownIssue.expectFailure(
-                "A copied key can be taken for a renumbering",
-                () -> assertThat(parentIds).containsExactly("2"));
+        fixture.commitSql("ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING id;"
+                + REPLACE_KEY + ADD_FOREIGN_KEY);
+
+        Polling.waitUntil(
+                "status shows the command",
+                ClusterFixture.TIMEOUT,
+                () -> fixture.getCluster()
+                        .runHelperCommand("status")
+                        .toString()
+                        .contains("slicerelay declare key item --copy"));
+        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("n1", "n2", "n3", "n4");
     }
 
     private List<String> listParentIdsAfterCopy(String copySql) {

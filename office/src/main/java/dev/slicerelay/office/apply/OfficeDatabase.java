@@ -1,7 +1,6 @@
 package dev.slicerelay.office.apply;
 
 import dev.slicerelay.model.ExceptionEntry;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.DiscardedRows;
@@ -39,8 +38,8 @@ public interface OfficeDatabase extends AutoCloseable {
     void applyDelivery(
             Schema schema, Position from, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount);
 
-    /** Sets the relay's comparisons, by which later migrations keep local data with rows that the office cannot identify. */
-    default void setKeyComparisons(KeyComparisons comparisons) {}
+    /** Sets what the next deliveries know about changed keys, by which local data follows its rows. The caller closes {@code keys}. */
+    default void setDeliveredKeys(DeliveredKeys keys) {}
 
     /** Sets the limits beyond which {@link #applyDelivery} throws {@link RemovalRefusedException}. */
     default void setRemovalLimits(Message.RemovalLimits limits) {}

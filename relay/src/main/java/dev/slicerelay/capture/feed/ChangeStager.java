@@ -7,6 +7,7 @@ import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.LeafRelation;
 import dev.slicerelay.capture.PinnedHorizon;
 import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.LockWatchdog;
@@ -39,6 +40,7 @@ final class ChangeStager implements AutoCloseable {
     private final Definition definition;
     private final BitSet skippedTables;
     private final RequiredReads reads = new RequiredReads();
+    private final KeyUpdates keyUpdates = new KeyUpdates();
     private final StagedChanges changes;
     private FeedPoint end;
     private boolean hasPartialBatch;
@@ -54,6 +56,11 @@ final class ChangeStager implements AutoCloseable {
 
     FeedPoint getEnd() {
         return end;
+    }
+
+    /** Returns those of the relations that the journal explains. */
+    KeyUpdates getKeyUpdates() {
+        return keyUpdates;
     }
 
     /** Returns whether the staged changes are exact at {@link #getEnd}. */
@@ -137,6 +144,7 @@ final class ChangeStager implements AutoCloseable {
                     LeafRelation.replaceRelations(discarded, changes);
                     batch.emitChanges(changes);
                     reads.addReads(batch.reads());
+                    keyUpdates.addUpdates(batch.keyUpdates());
                     end = target;
                     hasPartialBatch = false;
                 });

@@ -46,13 +46,14 @@ final class DecodingPipeline {
 
     /** Adds tuples to a batch that has spilled, on the caller's thread. Calls of this method may overlap. */
     void addBlock(List<JournalTuple> block) throws IOException {
-        DecodedBlock decoded = prepareBlock(decoder.copyDecoder().decodeTuples(block, batch.reads()), true);
+        DecodedBlock decoded =
+                prepareBlock(decoder.copyDecoder().decodeTuples(block, batch.reads(), batch.keyUpdates()), true);
         batch.changes().addPartitionedImages(decoded.partitionedImages());
     }
 
     void finishBatch() throws IOException {
         drainBlocks(0);
-        addRecords(decoder.decodeTuples(tuples, batch.reads()));
+        addRecords(decoder.decodeTuples(tuples, batch.reads(), batch.keyUpdates()));
         batch.changes().reduceCounts();
     }
 
@@ -63,7 +64,8 @@ final class DecodingPipeline {
         boolean isSpilled = batch.changes().isSpilled();
         pendingBlocks.add(new PendingBlock(
                 CompletableFuture.supplyAsync(
-                        () -> prepareBlock(blockDecoder.decodeTuples(block, batch.reads()), isSpilled),
+                        () -> prepareBlock(
+                                blockDecoder.decodeTuples(block, batch.reads(), batch.keyUpdates()), isSpilled),
                         Thread::startVirtualThread),
                 tupleBytes));
         pendingBytes += tupleBytes;

@@ -2,6 +2,7 @@ package dev.slicerelay.capture.feed;
 
 import dev.slicerelay.capture.Horizon;
 import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.keys.KeyUpdates;
 import java.io.IOException;
 
 /**
@@ -10,7 +11,8 @@ import java.io.IOException;
  * @param decoder defines the leaf indexes of {@code changes}
  * @param reads what corrects {@code changes} for the records that cannot be interpreted
  */
-record JournalBatch(Horizon horizon, RecordDecoder decoder, NetChange changes, RequiredReads reads) {
+record JournalBatch(
+        Horizon horizon, RecordDecoder decoder, NetChange changes, RequiredReads reads, KeyUpdates keyUpdates) {
     void emitChanges(RowSink sink) throws IOException {
         changes.emitChanges(sink, decoder.getRelations(), decoder::countTriggers);
     }

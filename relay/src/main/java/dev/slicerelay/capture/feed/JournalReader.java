@@ -3,6 +3,7 @@ package dev.slicerelay.capture.feed;
 import dev.slicerelay.capture.Horizon;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
+import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.source.Source;
@@ -70,7 +71,12 @@ public final class JournalReader {
     }
 
     private JournalBatch createBatch(Horizon end) {
-        return new JournalBatch(end, decoder, new NetChange(tables, spillDirectory, MEMORY_LIMIT), new RequiredReads());
+        return new JournalBatch(
+                end,
+                decoder,
+                new NetChange(tables, spillDirectory, MEMORY_LIMIT),
+                new RequiredReads(),
+                new KeyUpdates());
     }
 
     private void scanBatch(Connection connection, Horizon start, JournalBatch batch, BatchConsumer consumer)

@@ -8,7 +8,7 @@ import dev.slicerelay.capture.Horizon;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.capture.SourceReader;
-import dev.slicerelay.model.KeyWrites;
+import dev.slicerelay.keys.KeyEvidence;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
@@ -25,15 +25,15 @@ final class PostgresReader implements SourceReader {
     private DeliveryPolicy policy;
     private JournalReader reader;
 
-    private record Transition(ChangeStager stager, List<KeyWrites> keyWrites) implements Changes {
+    private record ReadChanges(Changes rows, KeyEvidence keyEvidence) implements Changes {
         @Override
-        public void emitChanges(ChangeSink sink) {
-            stager.emitChanges(sink);
+        public void emitChanges(ChangeSink sink) throws IOException {
+            rows.emitChanges(sink);
         }
 
         @Override
-        public List<KeyWrites> listKeyWrites() {
-            return keyWrites;
+        public KeyEvidence getKeyEvidence() {
+            return keyEvidence;
         }
     }
 
@@ -86,7 +86,9 @@ final class PostgresReader implements SourceReader {
             if (batch.reads().isEmpty()
                     && batch.horizon().getNumber() == point.horizon().getNumber() + 1) {
                 feed.getOfficeRowTracker().trackBatch(feed.getConnection(), batch);
-                consumer.acceptBatch(batch.horizon().position(), batch::emitChanges);
+                consumer.acceptBatch(
+                        batch.horizon().position(),
+                        new ReadChanges(batch::emitChanges, KeyEvidence.forUpdates(batch.keyUpdates())));
                 point = point.withHorizon(batch.horizon());
             }
         });
@@ -121,12 +123,15 @@ final class PostgresReader implements SourceReader {
                             start.getNumber(),
                             end.horizon().getNumber());
             DeliveryPolicy endPolicy = feed.readPolicy(end);
-            if (!isComplete
-                    || !consumer.offerBatch(
-                            end.horizon().position(),
-                            endPolicy,
-                            new Transition(stager, KeyWriteScanner.readWrites(feed.getConnection(), point, end)))) {
+            if (!isComplete) {
                 return false;
+            }
+            try (KeyEvidence keyEvidence = KeyEvidenceReader.readEvidence(
+                    feed.getConnection(), point, end, stager.getKeyUpdates(), context.spillDirectory())) {
+                if (!consumer.offerBatch(
+                        end.horizon().position(), endPolicy, new ReadChanges(stager::emitChanges, keyEvidence))) {
+                    return false;
+                }
             }
             point = end;
             policy = endPolicy;

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.capture.FeedPoint;
 import dev.slicerelay.capture.LeafRelation;
 import dev.slicerelay.capture.TableFingerprint;
+import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
@@ -27,6 +29,9 @@ public final class RecordDecoder {
     private final List<RecordLayouts> layouts;
     private final Long2IntMap leafOfRelationId;
     private final Int2ObjectOpenHashMap<RecordParser> parsers = new Int2ObjectOpenHashMap<>();
+    /** For the old and the new image, by table. */
+    private final Int2ObjectOpenHashMap<RowReader[]> readers = new Int2ObjectOpenHashMap<>();
+
     private final ByteWriter scratch = new ByteWriter();
 
     /**
@@ -87,7 +92,7 @@ public final class RecordDecoder {
     }
 
     /** Adds to {@code reads} what must be read from the source in place of the images that are missing or in doubt. */
-    List<ChangeRecord> decodeTuples(List<JournalTuple> tuples, RequiredReads reads) {
+    List<ChangeRecord> decodeTuples(List<JournalTuple> tuples, RequiredReads reads, KeyUpdates keyUpdates) {
         List<ChangeRecord> records = new ArrayList<>(tuples.size());
         for (JournalTuple tuple : tuples) {
             int leaf = leafOfRelationId.getOrDefault(tuple.relation(), -1);
@@ -104,9 +109,20 @@ public final class RecordDecoder {
                         leaf,
                         decodeImage(leaf, tuple.oldRow(), tuple.xid(), reads),
                         decodeImage(leaf, tuple.newRow(), tuple.xid(), reads)));
+                addKeyUpdate(records.getLast(), keyUpdates);
             }
         }
         return records;
+    }
+
+    private void addKeyUpdate(ChangeRecord record, KeyUpdates keyUpdates) {
+        if (record.oldImage() != null && record.newImage() != null) {
+            int tableIndex = relations.get(record.leaf()).table();
+            Table table = schema.getTable(tableIndex);
+            RowReader[] rows = readers.computeIfAbsent(tableIndex, (int _) ->
+                    new RowReader[] {new RowReader(table.columns()), new RowReader(table.columns())});
+            keyUpdates.addRecord(table, rows[0].wrap(record.oldImage()), rows[1].wrap(record.newImage()));
+        }
     }
 
     private byte @Nullable [] decodeImage(int leaf, @Nullable ByteBuffer text, long xid, RequiredReads reads) {

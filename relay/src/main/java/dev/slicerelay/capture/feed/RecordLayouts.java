@@ -4,6 +4,9 @@ import dev.slicerelay.capture.Attribute;
 import dev.slicerelay.capture.LabelHistory;
 import dev.slicerelay.capture.TableFingerprint.Leaf;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The layouts that a leaf relation's records can have between two catalog states, which may be the same one.
@@ -46,6 +49,33 @@ record RecordLayouts(Leaf before, Leaf after, LabelHistory labels) {
             }
         }
         return fields;
+    }
+
+    /** Returns the column numbers of each layout that has {@code fieldCount} fields. */
+    Stream<List<Integer>> listLayouts(int fieldCount) {
+        return IntStream.rangeClosed(before.attributeCount(), after.attributeCount())
+                .boxed()
+                .flatMap(lastNumber -> {
+                    BitSet numbers = getNumbers(before);
+                    numbers.set(before.attributeCount() + 1, lastNumber + 1);
+                    return dropColumns(numbers, 0, numbers.cardinality() - fieldCount);
+                });
+    }
+
+    /** Returns each way to drop {@code count} of {@code numbers} from {@code firstNumber} on that the later state lacks. */
+    private Stream<List<Integer>> dropColumns(BitSet numbers, int firstNumber, int count) {
+        List<Integer> droppable = numbers.stream()
+                .filter(number -> number >= firstNumber && after.findAttributeByNumber(number) == null)
+                .boxed()
+                .toList();
+        if (count <= 0 || count > droppable.size()) {
+            return count == 0 ? Stream.of(numbers.stream().boxed().toList()) : Stream.empty();
+        }
+        return droppable.stream().flatMap(number -> {
+            BitSet remaining = (BitSet) numbers.clone();
+            remaining.clear(number);
+            return dropColumns(remaining, number, count - 1);
+        });
     }
 
     /** Returns whether a value of the column cannot be trusted even if it parses. */

@@ -149,7 +149,7 @@ final class RecordParser {
         return values;
     }
 
-    private static boolean isValidValue(Column column, String value) {
+    static boolean isValidValue(Column column, String value) {
         byte[] bytes = value.getBytes(UTF_8);
         try {
             PostgresText.parseValue(column, bytes, 0, bytes.length, new RowWriter(1));
@@ -200,10 +200,14 @@ final class RecordParser {
                 || layouts.labels().isReliable(columns.get(column).id(), () -> readField(text, field), xid);
     }
 
-    /** Returns the text of {@code field}, or null if it is NULL or {@code record} lacks it. */
-    @Nullable
-    String readValue(ByteBuffer record, int field) {
-        return field >= findDelimiters(record) || isNull(field) ? null : readField(record.array(), field);
+    /** Returns the text of each field of {@code record}, and null for NULL. */
+    List<@Nullable String> splitFields(ByteBuffer record) {
+        int fieldCount = findDelimiters(record);
+        List<@Nullable String> fields = new ArrayList<>(fieldCount);
+        for (int field = 0; field < fieldCount; field++) {
+            fields.add(isNull(field) ? null : readField(record.array(), field));
+        }
+        return fields;
     }
 
     private boolean isNull(int field) {
@@ -211,7 +215,7 @@ final class RecordParser {
     }
 
     /** Returns the field count, which exceeds that of every layout by at most 1. */
-    int findDelimiters(ByteBuffer record) {
+    private int findDelimiters(ByteBuffer record) {
         byte[] text = record.array();
         int last = record.arrayOffset() + record.remaining() - (UntranslatableText.isEscapedRecord(record) ? 2 : 1);
         int fieldCount = 1;

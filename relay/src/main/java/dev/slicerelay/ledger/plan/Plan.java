@@ -5,6 +5,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,5 +103,13 @@ public final class Plan implements AutoCloseable {
     @Override
     public void close() {
         releaseActions.forEach(Runnable::run);
+    }
+
+    public List<Integer> listGroupIndexes(int table, Operation operation) {
+        return IntStream.range(0, groups.size())
+                .filter(index ->
+                        groups.get(index).table() == table && groups.get(index).operation() == operation)
+                .boxed()
+                .toList();
     }
 }

@@ -2,6 +2,9 @@ package dev.slicerelay.office.apply.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalIndex;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -85,6 +88,23 @@ public final class LocalCatalog {
                     enforced,
                     Collections.nCopies(childColumns.size(), ""),
                     Set.of());
+        }
+
+        /** Returns a foreign key of the source as if the office had declared it. */
+        public static LocalForeignKey forSourceKey(Schema schema, ForeignKey key, Function<Table, TableName> getName) {
+            Table child = schema.getTable(key.childTable());
+            Table parent = schema.getTable(key.parentTable());
+            return new LocalForeignKey(
+                    key.name(),
+                    getName.apply(child),
+                    SqlText.getColumnNames(child, key.childColumns()),
+                    getName.apply(parent),
+                    SqlText.getColumnNames(parent, key.parentColumns()),
+                    Collections.nCopies(key.childColumns().size(), "="),
+                    true,
+                    true,
+                    true,
+                    true);
         }
 
         /** Returns the join condition between the parent, under the alias {@code p}, and {@code childAlias}. */

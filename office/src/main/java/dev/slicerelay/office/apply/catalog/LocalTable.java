@@ -114,7 +114,9 @@ public record LocalTable(
         List<String> replicatedNames =
                 replicated.columns().stream().map(Column::name).toList();
         return listOrdinaryColumns().stream()
-                .filter(column -> !column.generated() && findIndex(replicatedNames, column.name()) < 0)
+                .filter(column -> !column.generated()
+                        && !column.name().startsWith(SqlText.OWN_PREFIX)
+                        && findIndex(replicatedNames, column.name()) < 0)
                 .map(LocalColumn::name)
                 .toList();
     }

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes batches of rows. Each write returns the number of rows that it affected. */
 public interface RowStatements {
@@ -26,6 +27,9 @@ public interface RowStatements {
 
     /** One operation on {@code rows}, which are keys for a delete. Only an update has {@code columns}. */
     record TableWrite(BoundTable table, Operation operation, List<Integer> columns, RowBatch rows) {}
+
+    /** An update or delete of {@code table}, which is null for a local one. */
+    record TableStatement(@Nullable BoundTable table, String sql, List<@Nullable Object> parameters) {}
 
     /** Receives the row that a {@link Lookup} found for the input row at {@code rowIndex}. */
     @FunctionalInterface
@@ -122,6 +126,12 @@ public interface RowStatements {
 
     /** Runs {@code writes} in their order, so that no foreign key between their rows fails or acts. Foreign keys must be deferred. */
     int writeTogether(List<TableWrite> writes) throws SQLException;
+
+    /**
+     * Runs {@code statements}, which have distinct tables and children first, so that no foreign key between them fails or acts. Local
+     * triggers can change no other replicated table. Returns the row count of the last one.
+     */
+    int executeTogether(List<TableStatement> statements) throws SQLException;
 
     default boolean writesTogetherInOneStatement() {
         return false;

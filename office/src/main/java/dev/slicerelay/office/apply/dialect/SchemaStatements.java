@@ -17,6 +17,9 @@ import java.util.function.BiPredicate;
 
 /** The DDL of an office database. This class has the statements that both dialects share. */
 public abstract class SchemaStatements {
+    /** The name of the constraint of {@link #postponePrimaryKey}. */
+    protected static final String POSTPONED_KEY = SqlText.OWN_PREFIX + "key_postponed";
+
     protected final Dialect dialect;
     protected final SqlSession session;
 
@@ -87,6 +90,11 @@ public abstract class SchemaStatements {
             TableName table, Column from, Column to, boolean isConvertible, BiPredicate<TableName, String> isReplicated)
             throws SQLException {
         return Optional.empty();
+    }
+
+    /** Returns whether {@link #convertColumn} and {@link #convertReferences} keep every value, because any column can hold it. */
+    public boolean hasUntypedColumns() {
+        return false;
     }
 
     /** Converts the saved values of the local columns that reference {@code from}, if the database compares their stored forms. */
@@ -183,6 +191,26 @@ public abstract class SchemaStatements {
 
     /** {@code previous} is the table before {@link #dropPrimaryKey}. */
     public abstract void addPrimaryKey(Table table, LocalTable previous) throws SQLException;
+
+    /** Replaces {@link #addPrimaryKey} while some rows have no key. The table still counts as {@code LocalTable.managed}. */
+    public abstract void postponePrimaryKey(TableName table) throws SQLException;
+
+    /** Reverts {@link #postponePrimaryKey}. The primary key replaces the office's unique index on its columns. */
+    public abstract void restorePrimaryKey(Table table, LocalTable local) throws SQLException;
+
+    protected static Optional<String> findOwnKeyIndex(Table table, LocalTable local) {
+        return local.indexes().stream()
+                .filter(index -> index.unique()
+                        && index.name().startsWith(SqlText.OWN_PREFIX)
+                        && index.columns().equals(SqlText.getColumnNames(table, table.keyColumns())))
+                .map(LocalTable.LocalIndex::name)
+                .findFirst();
+    }
+
+    /** Returns whether {@link #formatConversion} alters some value of {@code from}. Requires {@link #canConvert}. */
+    public boolean roundsValue(TableName table, Column from, Column to) throws SQLException {
+        return false;
+    }
 
     public abstract boolean canDeclareForeignKey(Column child, Column parent);
 

@@ -1,11 +1,11 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.ExceptionEntry;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.RemovalRefusedException;
 import dev.slicerelay.office.apply.dialect.AmountStorage.MissingDigitsColumnException;
@@ -92,6 +92,7 @@ final class DatabaseWriter implements AutoCloseable {
         storedSchema = stateTables.readSchema();
         local = LocalState.readState(dialect, stateTables);
         try {
+            executor.getUnkeyedRows().readRows(local.schema());
             dialect.getTransactions().commitTransaction();
             if (dialect.getWriteMonitor().pollWrites(local.schema()) && storedSchema != null) {
                 drift.recordExternalWrite();
@@ -119,7 +120,8 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     long getExceptionCount(ExceptionEntry.State exceptionState) {
-        return local.pending().getCommittedCount(exceptionState);
+        return local.pending().getCommittedCount(exceptionState)
+                + executor.getUnkeyedRows().countEntries(exceptionState);
     }
 
     List<Long> listStubTableIds() {
@@ -143,7 +145,7 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     long getExceptionWriteCount() {
-        return stateTables.getExceptionWriteCount();
+        return stateTables.getExceptionWriteCount() + executor.getUnkeyedRows().getVersion();
     }
 
     String describeError(SQLException error) {
@@ -215,21 +217,22 @@ final class DatabaseWriter implements AutoCloseable {
             return new OfficeDatabase.ExceptionPage(List.of(), cursor, true);
         }
         try {
-            return stateTables.readExceptionPage(local.schema(), cursor, limit);
+            return executor.getUnkeyedRows().readPage(stateTables, local.schema(), cursor, limit);
         } finally {
             endTransaction();
         }
-    }
-
-    void setKeyComparisons(KeyComparisons comparisons) {
-        executor.setKeyComparisons(comparisons);
     }
 
     void setRemovalLimits(Message.RemovalLimits limits) {
         removalLimits = limits;
     }
 
-    void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount)
+    void applyDelivery(
+            Schema schema,
+            Supplier<Position> to,
+            Iterable<Message.Chunk> chunks,
+            DeliveredKeys keys,
+            long expectedRowCount)
             throws SQLException {
         checkStorage();
         if (storedSchema == null) {
@@ -248,10 +251,13 @@ final class DatabaseWriter implements AutoCloseable {
                 applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()),
                 to,
                 true,
-                chunks);
+                chunks,
+                keys);
         try {
             childIndexer.createIndexes(work, storedSchema, expectedRowCount);
-            switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
+            switch (executor.updatesKeys(work)
+                    ? ApplyStrategy.Isolating.SAVEPOINTS
+                    : selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
                 case ApplyStrategy.Sql strategy -> runWork(work, strategy);
                 case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
                     if (!tryMergeWithDigitsColumns(work, expectedRowCount)) {
@@ -421,7 +427,9 @@ final class DatabaseWriter implements AutoCloseable {
             boolean committed = false;
             boolean assumesSameCatalog = false;
             try {
-                SqlAttempt attempt = beginAttempt(strategy, compareSchema(work.schema()));
+                SqlAttempt attempt = beginAttempt(
+                        strategy,
+                        executor.mayRebuildTable(work) ? SchemaChange.MIGRATION : compareSchema(work.schema()));
                 dialect.getTransactions().watchTables(work.schema().tables());
                 dialect.getTransactions().excludeWriters(lockedTables);
                 if (compareSchema(work.schema()) == SchemaChange.MIGRATION) {

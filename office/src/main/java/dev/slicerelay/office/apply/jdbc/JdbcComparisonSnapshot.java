@@ -21,6 +21,7 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.ExceptionMigration;
 import dev.slicerelay.office.apply.rows.StateTables;
+import dev.slicerelay.office.apply.rows.UnkeyedRows;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.DiscardedRows;
@@ -184,7 +185,12 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                         mapping.columns(),
                         ", ",
                         column -> followRenamedLabels(mapping, column).formatOutput(codec))
-                + " FROM " + mapping.local().formatRowSource();
+                + UnkeyedRows.formatKeyedRows(mapping.local());
+        if (UnkeyedRows.hasMarkColumn(mapping.local())) {
+            rowCount[0] = reader.getSession()
+                    .queryLong("SELECT count(" + UnkeyedRows.MARK_COLUMN + ") FROM "
+                            + mapping.local().formatRowSource());
+        }
         reader.getRowStatements().scanImages(schema, table, sql, image -> {
             requireOpen();
             rowCount[0]++;

@@ -2,9 +2,9 @@ package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry.State;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -44,7 +44,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private long exceptionVersion;
     private String deliveryError = "";
 
-    private volatile KeyComparisons keyComparisons = KeyComparisons.NONE;
+    private volatile DeliveredKeys deliveredKeys = new DeliveredKeys();
     private Message.RemovalLimits removalLimits = Message.RemovalLimits.NONE;
     private boolean closed;
     private boolean requiresEmptyTables;
@@ -108,8 +108,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public void setKeyComparisons(KeyComparisons newComparisons) {
-        keyComparisons = newComparisons;
+    public void setDeliveredKeys(DeliveredKeys keys) {
+        deliveredKeys = keys;
     }
 
     @Override
@@ -138,14 +138,13 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     // In PostgreSQL, DDL would wait for their table locks.
                     comparisons.forEach(JdbcComparisonSnapshot::close);
                     backend.invalidateFunctions();
-                    current.setKeyComparisons(keyComparisons);
                 }
                 boolean readsSinglePages = schema.equals(stored) && expectedRowCount <= MAX_SCATTERED_ROW_COUNT;
                 try {
                     if (readsSinglePages) {
                         backend.setReadAhead(false);
                     }
-                    current.applyDelivery(schema, to, chunks, expectedRowCount);
+                    current.applyDelivery(schema, to, chunks, deliveredKeys, expectedRowCount);
                 } finally {
                     if (readsSinglePages) {
                         backend.setReadAhead(true);

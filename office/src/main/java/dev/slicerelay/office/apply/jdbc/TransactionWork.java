@@ -4,6 +4,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.protocol.Message;
@@ -18,7 +19,8 @@ record TransactionWork(
         SqlConsumer<ChangeApplier> action,
         Supplier<Position> to,
         boolean isDelivery,
-        Iterable<Message.Chunk> chunks) {
+        Iterable<Message.Chunk> chunks,
+        DeliveredKeys keys) {
     /** Creates work whose {@code action} applies no chunks. */
     TransactionWork(
             Schema schema,
@@ -26,7 +28,7 @@ record TransactionWork(
             SqlConsumer<ChangeApplier> action,
             Supplier<Position> to,
             boolean isDelivery) {
-        this(schema, previous, action, to, isDelivery, List.of());
+        this(schema, previous, action, to, isDelivery, List.of(), new DeliveredKeys());
     }
 
     /** Returns the tables, as stored, that this work delivers with another definition. */

@@ -1,29 +1,29 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.ForeignKey;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.KeyMigration;
 import dev.slicerelay.office.apply.migration.Migration;
-import dev.slicerelay.office.apply.migration.PlaceholderUpdates;
 import dev.slicerelay.office.apply.migration.ReferenceChanges;
 import dev.slicerelay.office.apply.migration.TableRemovals;
+import dev.slicerelay.office.apply.migration.UpdatedKeys;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.ChangeWriter;
 import dev.slicerelay.office.apply.rows.ExceptionMigration;
+import dev.slicerelay.office.apply.rows.KeyUpdater;
 import dev.slicerelay.office.apply.rows.OrphanEvictor;
 import dev.slicerelay.office.apply.rows.OrphanTable;
 import dev.slicerelay.office.apply.rows.OutdatedLabels;
 import dev.slicerelay.office.apply.rows.OutdatedReferences;
 import dev.slicerelay.office.apply.rows.PendingChanges;
-import dev.slicerelay.office.apply.rows.PlaceholderRows;
-import dev.slicerelay.office.apply.rows.PlaceholderTable;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
+import dev.slicerelay.office.apply.rows.UnkeyedRows;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.strategy.ApplyStrategy;
 import dev.slicerelay.office.apply.strategy.SqlAttempt;
@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ final class WorkExecutor {
     private final Dialect dialect;
     private final StateTables stateTables;
     private final DriftMonitor drift;
+    private final UnkeyedRowList unkeyedRows;
 
     /** The stored schema bound to the catalog at {@link #catalogVersion}, or null. */
     private @Nullable BoundSchema boundSchema;
@@ -58,10 +60,6 @@ final class WorkExecutor {
     /** The last binding in which every foreign key was found to have an index. */
     private @Nullable BoundSchema indexedSchema;
 
-    /** Valid as long as {@link #boundSchema}. */
-    private PlaceholderRows placeholders = PlaceholderRows.NONE;
-
-    private KeyComparisons keyComparisons = KeyComparisons.NONE;
     private Set<Long> scatteredTableIds = Set.of();
     private long catalogVersion;
     private boolean mayHaveUnconvertedValues;
@@ -77,11 +75,12 @@ final class WorkExecutor {
         this.dialect = dialect;
         this.stateTables = stateTables;
         this.drift = drift;
+        unkeyedRows = new UnkeyedRowList(dialect);
     }
 
-    /** Returns whether the last migration could not create some index or trigger. */
+    /** Returns whether the last migration could not create some index, trigger or primary key. */
     boolean hasSchemaProblems() {
-        return !schemaProblems.isEmpty();
+        return !schemaProblems.isEmpty() || unkeyedRows.hasTables();
     }
 
     /** Returns the cached catalog if it is that of {@code version}, and otherwise null. */
@@ -105,8 +104,70 @@ final class WorkExecutor {
         return bound == indexedSchema;
     }
 
-    void setKeyComparisons(KeyComparisons comparisons) {
-        keyComparisons = comparisons;
+    UnkeyedRowList getUnkeyedRows() {
+        return unkeyedRows;
+    }
+
+    /** Returns whether {@code work} is a retry that may give a table its primary key back. */
+    boolean mayRebuildTable(TransactionWork work) {
+        return !work.isDelivery() && unkeyedRows.hasTables();
+    }
+
+    /** Returns whether {@code work} may update a key in place, after which each of its rows must be checked. No transaction may be open. */
+    boolean updatesKeys(TransactionWork work) throws SQLException {
+        if (work.keys().listTables().isEmpty()) {
+            return unkeyedRows.hasTables();
+        }
+        try {
+            LocalCatalog catalog = findCatalog(dialect.readCatalogVersion());
+            return unkeyedRows.hasTables()
+                    || createUpdatedKeys(work)
+                            .concernsLocalData(catalog == null ? dialect.readCatalog() : catalog, work.schema());
+        } finally {
+            if (dialect.getTransactions().hasConcurrentWriters()) {
+                dialect.getTransactions().rollbackTransaction();
+            }
+        }
+    }
+
+    private UpdatedKeys createUpdatedKeys(TransactionWork work) {
+        return new UpdatedKeys(
+                dialect, work.keys(), work.chunks(), work.previous().schema());
+    }
+
+    /** Runs the action of {@code work} between the updates of keys and their corrections. */
+    private void applyChanges(
+            TransactionWork work,
+            SqlAttempt attempt,
+            BoundSchema bound,
+            PendingChanges pending,
+            ChangeApplier applier,
+            IntPredicate hasReplacedKeys)
+            throws SQLException {
+        if (!(attempt.strategy() instanceof ApplyStrategy.Isolating)
+                || (work.keys().listTables().isEmpty() && !unkeyedRows.hasTables())) {
+            work.action().accept(applier);
+            return;
+        }
+        for (UnkeyedRows rows : UnkeyedRows.listTables(dialect, bound)) {
+            if (rows.restoreKeys(work.chunks())) {
+                continueAfterDdl(bound, attempt);
+            }
+        }
+        KeyUpdater updater = new KeyUpdater(
+                dialect, bound, pending, applier.getWriter(), work.chunks(), () -> continueAfterDdl(bound, attempt));
+        createUpdatedKeys(work).updateKeys(bound, updater, hasReplacedKeys);
+        work.action().accept(applier);
+        updater.scanCorrections(applier::applyCheckedChunk);
+    }
+
+    /** A suspension of triggers changes the catalog, and defers all constraints. */
+    private void continueAfterDdl(BoundSchema bound, SqlAttempt attempt) throws SQLException {
+        catalogVersion = dialect.readCatalogVersion();
+        if (attempt.strategy() != ApplyStrategy.Isolating.SAVEPOINTS
+                && dialect.getTransactions().canDeferLocalConstraints()) {
+            dialect.getTransactions().makeLocalConstraintsImmediate(bound).run();
+        }
     }
 
     /** Names the tables that a later migration creates in arrival order. */
@@ -126,19 +187,16 @@ final class WorkExecutor {
         if (bound == null
                 || !work.schema().equals(storedSchema)
                 || (!assumesSameCatalog(attempt) && dialect.readCatalogVersion() != catalogVersion)
-                || placeholders.isAffectedBy(work.chunks())) {
+                || unkeyedRows.hasTables()) {
             return Optional.of(executeWithMigration(work, attempt, storedSchema));
         }
         LocalState previous = work.previous();
-        ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), placeholders, attempt, () -> {});
-        work.action().accept(applier);
+        ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), attempt, () -> {});
+        applyChanges(work, attempt, bound, previous.pending(), applier, _ -> false);
         finishChanges(applier);
         boolean changedExceptions = saveExceptions(previous.pending(), bound, applier.getWriter());
         if (changedExceptions) {
             pruneUnconvertedValues(bound);
-            if (!placeholders.listGroups().isEmpty() && new PlaceholderTable(dialect).pruneEntries(bound.getSchema())) {
-                invalidateBinding();
-            }
         }
         LocalState next = pruneOrphans(previous, previous.orphanTables(), bound, applier.getWriter());
         if (!changedExceptions && next.equals(previous) && !work.isDelivery()) {
@@ -181,9 +239,9 @@ final class WorkExecutor {
         try (KeyMigration keys = new KeyMigration(
                 dialect,
                 work.chunks(),
+                work.keys(),
                 previous.pending(),
-                attempt.strategy() instanceof ApplyStrategy.Isolating,
-                keyComparisons)) {
+                attempt.strategy() instanceof ApplyStrategy.Isolating)) {
             Migration migration =
                     new Migration(dialect, storedSchema == null ? null : previous.schema(), removals, keys);
             Result migrated = runMigration(migration, keys, work, attempt, state, storedSchema);
@@ -230,22 +288,25 @@ final class WorkExecutor {
             @Nullable Schema storedSchema)
             throws SQLException {
         boolean sameSchema = work.schema().equals(storedSchema);
-        PlaceholderUpdates keyUpdates =
-                new PlaceholderUpdates(dialect, state.schema(), attempt.strategy() instanceof ApplyStrategy.Isolating);
-        BoundSchema bound = prepareTables(migration, keyUpdates, work, state.pending(), sameSchema);
-        ChangeApplier applier = new ChangeApplier(
-                dialect, bound, state.pending(), placeholders, attempt, migration::createPostponedIndexes);
+
+        BoundSchema bound = prepareTables(migration, sameSchema);
+        ChangeApplier applier =
+                new ChangeApplier(dialect, bound, state.pending(), attempt, migration::createPostponedIndexes);
         ChangeWriter writer = applier.getWriter();
-        keyUpdates.scanDeletes(applier::applyCheckedChunk);
+
         if (!sameSchema) {
             migration.scanChanges(bound, state.pending(), applier::applyCheckedChunk);
         }
         // A retry step reads the previous pending changes.
         if (work.isDelivery() || state.equals(work.previous())) {
-            work.action().accept(applier);
+            applyChanges(work, attempt, bound, state.pending(), applier, keys::hasReplacedKeys);
         }
         if (!sameSchema) {
-            finishKeyChanges(keys, bound, state.pending(), applier, attempt);
+            keys.scanDeletes(
+                    bound,
+                    new OutdatedReferences(
+                            dialect, bound, state.pending(), writer, () -> continueAfterDdl(bound, attempt)),
+                    applier::applyCheckedChunk);
             ReferenceChanges references = migration.getReferenceChanges();
             if (references.hasChanges()) {
                 state.pending().queueWaitingChanges();
@@ -257,64 +318,48 @@ final class WorkExecutor {
             new OrphanEvictor(dialect, bound, state.pending(), writer, uncheckedKeys)
                     .evictOrphans(migration.getUnconvertedValues());
         }
+        boolean altersTables = !sameSchema || !work.isDelivery();
+        int unkeyedCount = altersTables ? applier.deleteUnkeyedRows(keys::hasReplacedKeys) : 0;
         finishChanges(applier);
         if (!sameSchema) {
             new OutdatedLabels(dialect, state.pending(), writer)
                     .renameLabels(work.previous().schema(), bound);
         }
-        keys.purgeSavedValues(bound);
-        keys.recordPlaceholders(bound.getSchema(), state.pending());
         migration.finishTables();
         saveMigratedExceptions(migration, state.pending(), bound, writer);
         LocalState next = pruneOrphans(state, new OrphanTable(dialect).readTables(), bound, writer);
+        Runnable unkeyedRowsUpdate = unkeyedRows.finishWork(bound, altersTables);
         boolean hasRetiredTables = !work.previous().schema().equals(storedSchema)
                 || !state.schema().equals(work.schema());
         boolean needsRecount = migration.mayHaveChangedRowCount() || (!sameSchema && hasRetiredTables);
         long rowCount = needsRecount ? countRows(work.schema()) : 0;
-        return new Result(next, needsRecount ? rowCount - drift.getRowCount() : writer.getRowCountDelta(), () -> {
-            if (needsRecount) {
-                drift.setRowCount(rowCount);
-            }
-            recordMigration(migration, storedSchema == null);
-            boundSchema = migration.isBindingCurrent() && (sameSchema || !hasRetiredTables) ? bound : null;
-        });
+        return new Result(
+                next, needsRecount ? rowCount - drift.getRowCount() : writer.getRowCountDelta() - unkeyedCount, () -> {
+                    unkeyedRowsUpdate.run();
+                    if (needsRecount) {
+                        drift.setRowCount(rowCount);
+                    }
+                    recordMigration(migration, storedSchema == null);
+                    boundSchema = migration.isBindingCurrent()
+                                    && UnkeyedRows.listTables(dialect, bound).isEmpty()
+                                    && (sameSchema || !hasRetiredTables)
+                            ? bound
+                            : null;
+                });
     }
 
     /** Runs the steps of a migration that precede its row changes. */
-    private BoundSchema prepareTables(
-            Migration migration,
-            PlaceholderUpdates keyUpdates,
-            TransactionWork work,
-            PendingChanges pending,
-            boolean sameSchema)
-            throws SQLException {
-        if (!sameSchema) {
-            keyUpdates.copyDroppedKeys(work.previous().schema(), keyComparisons);
-        }
+    private BoundSchema prepareTables(Migration migration, boolean sameSchema) throws SQLException {
         BoundSchema bound = migration.prepareTables(table -> scatteredTableIds.contains(table.id()));
         if (!sameSchema) {
             dialect.getUserTypes().renameLabels(bound);
         }
-        keyUpdates.moveCollidingRows(work.chunks(), pending);
-        keyUpdates.updateReturningRows(work.chunks());
-        if (migration.hasChangedCatalog() || keyUpdates.hasChangedCatalog()) {
+
+        if (migration.hasChangedCatalog()) {
             catalogVersion = dialect.readCatalogVersion();
         }
-        placeholders = PlaceholderRows.readRows(dialect, bound.getSchema());
-        return bound;
-    }
 
-    private void finishKeyChanges(
-            KeyMigration keys, BoundSchema bound, PendingChanges pending, ChangeApplier applier, SqlAttempt attempt)
-            throws SQLException {
-        OutdatedReferences references = new OutdatedReferences(dialect, pending, applier.getWriter(), () -> {
-            catalogVersion = dialect.readCatalogVersion();
-            if (attempt.strategy() != ApplyStrategy.Isolating.SAVEPOINTS
-                    && dialect.getTransactions().canDeferLocalConstraints()) {
-                dialect.getTransactions().makeLocalConstraintsImmediate(bound).run();
-            }
-        });
-        keys.scanDeletes(bound, references, applier::applyCheckedChunk);
+        return bound;
     }
 
     private void saveMigratedExceptions(
@@ -323,15 +368,13 @@ final class WorkExecutor {
         mayHaveUnconvertedValues = UnconvertedValues.hasEntries(dialect);
         saveExceptions(pending, bound, writer);
         pruneUnconvertedValues(bound);
-        new PlaceholderTable(dialect).pruneEntries(bound.getSchema());
-        placeholders = PlaceholderRows.readRows(dialect, bound.getSchema());
     }
 
     /** Drops the tables that were retired only because a row might have stayed in them. */
     private LocalState dropEmptiedTables(LocalState state, Schema delivered) throws SQLException {
         TableRemovals removals =
                 new TableRemovals(dialect, state.schema(), delivered.tables().size(), delivered, true);
-        try (KeyMigration keys = new KeyMigration(dialect, List.of(), state.pending(), true, keyComparisons)) {
+        try (KeyMigration keys = new KeyMigration(dialect, List.of(), new DeliveredKeys(), state.pending(), true)) {
             new Migration(dialect, state.schema(), removals, keys).prepareTables(_ -> false);
         }
         return storeSchema(state, delivered, removals, true);

@@ -5,7 +5,6 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
-import dev.slicerelay.office.apply.rows.PlaceholderRows;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.protocol.SchemaCodec;
@@ -93,12 +92,7 @@ public final class PageMerger {
 
     private PreparedMerge prepareMerge(MergeRequest request, long catalogVersion, SortSpace space)
             throws IOException, SQLException {
-        if (!request.pending().listTables().isEmpty()
-                && !PlaceholderRows.readRows(dialect, request.schema())
-                        .findReturningRows(request.chunks())
-                        .isEmpty()) {
-            throw new MergeDeclinedException("a row returns that is stored under a placeholder key");
-        }
+
         SchemaCreation creation =
                 request.createSchema() == null ? null : planCreation(request.schema(), request.createSchema());
         LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);

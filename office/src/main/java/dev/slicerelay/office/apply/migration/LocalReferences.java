@@ -3,8 +3,8 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -45,20 +45,24 @@ final class LocalReferences {
         displacedNames = new TreeMap<>(local.nameOrder());
     }
 
-    /** Precedes all changes of columns. */
-    void detachKeys(List<String> removedColumns, boolean replacesKey, TableReloads reloads, KeyComparisons comparisons)
+    /** Precedes all changes of columns. See {@link KeyMapping} for the last two parameters. */
+    void detachKeys(
+            List<String> removedColumns,
+            boolean replacesKey,
+            TableReloads reloads,
+            boolean isCopy,
+            boolean isRenumbered)
             throws SQLException {
         Table previous = requireNonNull(mapping.previous());
         for (Column column : previous.columns()) {
-            if (mapping.findSuccessor(column).map(mapping::isReplacement).orElse(true)
-                    && comparisons.isRenumbered(mapping.table(), List.of(column))) {
+            if (mapping.findSuccessor(column).map(mapping::isReplacement).orElse(true) && !isCopy) {
                 detachSavedReferences(column);
             }
         }
         if (removedColumns.isEmpty() && !replacesKey) {
             return;
         }
-        boolean isRenumbered = comparisons.isRenumbered(mapping.table(), previous.getColumns(previous.keyColumns()));
+
         for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
             List<String> referencedColumns = removedColumns.stream()
                     .filter(column -> local.findIndex(key.parentColumns(), column) >= 0)
@@ -94,6 +98,23 @@ final class LocalReferences {
         return unmovedKeys.stream()
                 .filter(key -> local.findIndex(key.parentColumns(), removedColumn) >= 0)
                 .toList();
+    }
+
+    /** Throws if a row that satisfies {@code condition} is referenced by its value in {@code column}. Follows the changes of columns. */
+    void requireNoChild(String column, String condition) throws SQLException {
+        for (LocalForeignKey key : unmovedKeys) {
+            List<String> parentColumns =
+                    key.parentColumns().stream().map(this::findNewName).toList();
+            if (local.findIndex(parentColumns, column) >= 0
+                    && dialect.getSession()
+                            .hasRows("SELECT 1 FROM " + key.child().toSql() + " WHERE ("
+                                    + SqlText.quoteNames(key.childColumns()) + ") IN (SELECT "
+                                    + SqlText.quoteNames(parentColumns) + " FROM " + name.toSql() + " WHERE "
+                                    + condition + ")")) {
+                throw new OfficeDatabaseException("rows of table " + key.child() + " reference rows of table " + name
+                        + " that have left, and whose new keys other rows have; change or delete the referencing rows");
+            }
+        }
     }
 
     /** Returns the column that must get the referenced values of {@code removedColumn}, if its name is reused. */

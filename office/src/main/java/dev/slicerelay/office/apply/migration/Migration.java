@@ -142,8 +142,7 @@ public final class Migration {
         }
         if (stored != null
                 && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
-            new TableSetMigration(dialect, objects, reloads, keys.getComparisons())
-                    .migrateTables(catalog, stored, removals, mappings);
+            new TableSetMigration(dialect, objects, reloads).migrateTables(catalog, stored, removals, mappings);
         } else if (!createdTables.isEmpty()) {
             LocalNames.renameRelations(dialect, catalog, List.of(), schema, mappings);
         } else if (stored != null) {
@@ -176,7 +175,10 @@ public final class Migration {
             TableMapping mapping = entry.getValue();
             if (mapping.previous() != null && (mapping.isAltered() || restoredObjects)) {
                 TableMigration migration = new TableMigration(dialect, mapping, mapping.previous(), references);
-                unwrittenValuesByTable.put(entry.getKey(), migration.migrateTable(reloads, keys.getComparisons()));
+                unwrittenValuesByTable.put(
+                        entry.getKey(),
+                        migration.migrateTable(
+                                reloads, keys.isCopy(entry.getKey()), keys.isRenumbered(entry.getKey())));
                 retypes.addAll(migration.getRetypes());
             }
         }

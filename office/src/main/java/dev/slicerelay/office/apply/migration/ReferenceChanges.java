@@ -10,11 +10,9 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
-import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,17 +122,7 @@ public final class ReferenceChanges {
                 || !listKinds(child, key.childColumns()).equals(listKinds(parent, key.parentColumns()))) {
             return true;
         }
-        LocalForeignKey localKey = new LocalForeignKey(
-                key.name(),
-                dialect.getTableName(child),
-                SqlText.getColumnNames(child, key.childColumns()),
-                dialect.getTableName(parent),
-                SqlText.getColumnNames(parent, key.parentColumns()),
-                Collections.nCopies(key.childColumns().size(), "="),
-                true,
-                true,
-                true,
-                true);
+        LocalForeignKey localKey = LocalForeignKey.forSourceKey(schema, key, dialect::getTableName);
         boolean[] hasOrphan = {true};
         dialect.getTransactions()
                 .runInSavepoint(() -> hasOrphan[0] = dialect.getBulkMode().hasOrphan(localKey));

@@ -3,18 +3,19 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.SyntheticKey;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.rows.UnkeyedRows;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.DiscardedRows;
@@ -224,7 +225,9 @@ public final class SchemaMapping {
             for (Column previousKey : previous.getColumns(previous.keyColumns())) {
                 if (previousKey.name().equals(key.column().name())
                         && !previousKey.equals(key.previous())
-                        && KeyComparisons.mayBeCopy(key.column(), previousKey)
+                        && key.column().kind() == previousKey.kind()
+                        && (previousKey.kind() == ValueKind.INTEGER
+                                || key.column().sqlType().equals(previousKey.sqlType()))
                         && key.isCopyOf(dialect, mapping.local(), previousKey)) {
                     mapping.findSuccessor(previousKey).ifPresent(column -> displacedColumns.add(column.column()));
                     previousColumns.values().remove(previousKey);
@@ -261,7 +264,11 @@ public final class SchemaMapping {
         Table known = previous == null ? table : previous;
         List<ColumnMapping> columns = new ArrayList<>();
         for (Column column : table.columns()) {
-            columns.add(mapColumn(local, previousColumns.get(column), column));
+            columns.add(mapColumn(
+                    local,
+                    previousColumns.get(column),
+                    column,
+                    table.getColumns(table.keyColumns()).contains(column)));
         }
         List<ColumnMapping> key = table.keyColumns().stream().map(columns::get).toList();
         boolean keyChanged =
@@ -287,7 +294,8 @@ public final class SchemaMapping {
                         && !dialect.getSession().hasRows("SELECT 1 FROM " + local.formatRowSource()));
     }
 
-    private ColumnMapping mapColumn(LocalTable local, @Nullable Column previous, Column column) throws SQLException {
+    private ColumnMapping mapColumn(LocalTable local, @Nullable Column previous, Column column, boolean isKey)
+            throws SQLException {
         SchemaStatements statements = dialect.getSchemaStatements();
         if (previous == null && column.initialValue() != null) {
             return new ColumnMapping(column, null, statements.formatInitialValue(column), false);
@@ -304,7 +312,8 @@ public final class SchemaMapping {
         if (!retyped) {
             return new ColumnMapping(column, previous, storedValue, false);
         }
-        boolean convertible = statements.canConvert(local.name(), previous, column);
+        boolean convertible = statements.canConvert(local.name(), previous, column)
+                && !(isKey && statements.roundsValue(local.name(), previous, column));
         return new ColumnMapping(
                 column,
                 previous,
@@ -319,7 +328,7 @@ public final class SchemaMapping {
     private boolean isValidKey(LocalTable local, List<ColumnMapping> key) throws SQLException {
         return key.stream().map(ColumnMapping::expression).noneMatch(Set.of(NO_VALUE, UNKNOWN_VALUE)::contains)
                 && !dialect.getSession()
-                        .hasRows("SELECT 1 FROM " + local.formatRowSource() + " GROUP BY "
+                        .hasRows("SELECT 1" + UnkeyedRows.formatKeyedRows(local) + " GROUP BY "
                                 + SqlText.joinEach(key, ", ", ColumnMapping::expression) + " HAVING count(*) > 1 OR "
                                 + SqlText.joinEach(key, " OR ", column -> column.expression() + " IS NULL"));
     }

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
@@ -21,58 +22,42 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the stored rows of a table to a {@link RowMatcher}, with the newer values of those that are parked or held. */
+/** Passes the stored rows of a table to a {@link KeyMapping}, with the newer values of those that are parked or held. */
 final class StoredRowScanner {
     private final TableMapping mapping;
     private final Table table;
     private final Table previous;
-    private final RowEvidence evidence;
-
-    /** The scanned columns: those of the new table, then the previous key, then the assumed values of the new key. */
+    private final RowIdentity identity;
+    /** The scanned columns: those of the new table, and then the previous key. */
     private final List<ColumnMapping> outputs = new ArrayList<>();
 
     private final List<Integer> previousKeyOutputs = new ArrayList<>();
-    private final List<Integer> assumedKeyOutputs = new ArrayList<>();
 
-    StoredRowScanner(TableMapping mapping, RowEvidence evidence) {
+    StoredRowScanner(TableMapping mapping, RowIdentity identity) {
         this.mapping = mapping;
-        this.evidence = evidence;
+        this.identity = identity;
         table = mapping.table();
         previous = requireNonNull(mapping.previous());
         for (int index = 0; index < table.columns().size(); index++) {
             ColumnMapping column = mapping.columns().get(index);
-            boolean isKnown = evidence.hasValues(index) || (column.previous() == null && !mapping.reloaded());
-            outputs.add(isKnown ? column : createOutput(column.column(), SchemaMapping.NO_VALUE));
+            boolean isKnown = identity.hasValues(index)
+                    || (!mapping.reloaded()
+                            && (column.previous() == null || table.keyColumns().contains(index)));
+            outputs.add(isKnown ? column : new ColumnMapping(column.column(), null, SchemaMapping.NO_VALUE, false));
         }
-        List<Column> previousKey = previous.getColumns(previous.keyColumns());
-        for (Column column : previousKey) {
+        for (Column column : previous.getColumns(previous.keyColumns())) {
             previousKeyOutputs.add(outputs.size());
-            outputs.add(createOutput(column, SqlText.quoteName(column.name())));
+            outputs.add(new ColumnMapping(column, null, SqlText.quoteName(column.name()), false));
         }
-        for (int index : table.keyColumns()) {
-            Column column = table.columns().get(index);
-            Column original = evidence.findOriginal(index).orElse(null);
-            if (original == null) {
-                assumedKeyOutputs.add(index);
-            } else {
-                assumedKeyOutputs.add(outputs.size());
-                outputs.add(createOutput(column, SqlText.quoteName(original.name())));
-            }
-        }
-    }
-
-    private static ColumnMapping createOutput(Column column, String expression) {
-        return new ColumnMapping(column, null, expression, false);
     }
 
     /** {@code pending} has the table under {@code storedIndex}, and {@code schema} under {@code tableIndex}. */
     void scanRows(
-            Dialect dialect, Schema schema, int tableIndex, PendingChanges pending, int storedIndex, RowMatcher matcher)
+            Dialect dialect, Schema schema, int tableIndex, PendingChanges pending, int storedIndex, KeyMapping keys)
             throws SQLException {
         List<Column> columns = outputs.stream().map(ColumnMapping::column).toList();
         List<Integer> keyOutputs = new ArrayList<>(previousKeyOutputs);
         keyOutputs.addAll(table.keyColumns());
-        keyOutputs.addAll(assumedKeyOutputs);
         List<Table> tables = new ArrayList<>(schema.tables());
         tables.set(tableIndex, KeyReplacement.copyTable(table, columns, keyOutputs));
         ValueCodec codec = dialect.getRowStatements().getCodec();
@@ -80,30 +65,37 @@ final class StoredRowScanner {
                 + mapping.local().formatRowSource();
         RowReader stored = new RowReader(columns);
         RowReader received = new RowReader(columns);
-        boolean mayBeCopy = !assumedKeyOutputs.equals(table.keyColumns());
-        Schema scanned = new Schema(schema.catalogId(), tables, schema.foreignKeys());
-        dialect.getRowStatements().scanImages(scanned, tableIndex, sql, image -> {
-            try {
-                byte[] previousKey = encodeColumns(stored.wrap(image), previousKeyOutputs);
-                received.wrap(
-                        overlayImage(stored, DeliveredRowReader.findPendingImage(pending, storedIndex, previousKey)));
-                matcher.addStoredRow(
-                        new RowMatcher.StoredRow(
+        KeyFormat previousFormat = KeyFormat.forTable(previous);
+        KeyFormat format = KeyFormat.forTable(table);
+        dialect.getRowStatements()
+                .scanImages(new Schema(schema.catalogId(), tables, schema.foreignKeys()), tableIndex, sql, image -> {
+                    try {
+                        byte[] previousKey = encodeCompleteKey(stored.wrap(image), previousKeyOutputs);
+                        received.wrap(overlayImage(
+                                stored,
+                                previousKey == null
+                                        ? null
+                                        : DeliveredRowReader.findPendingImage(pending, storedIndex, previousKey)));
+                        keys.addStoredRow(new KeyMapping.StoredRow(
                                 previousKey,
-                                encodeColumns(stored, table.keyColumns()),
-                                encodeColumns(received, table.keyColumns()),
-                                mayBeCopy && assumedKeyOutputs.stream().noneMatch(received::isNull)
-                                        ? encodeColumns(received, assumedKeyOutputs)
-                                        : null),
-                        table.keyColumns().stream().noneMatch(received::isNull),
-                        evidence.hashGroups(received, true));
-            } catch (SQLException e) {
-                throw new OfficeDatabaseException(
-                        "cannot store the keys of table " + table.getDisplayName() + " in a temporary file: "
-                                + e.getMessage(),
-                        e);
-            }
-        });
+                                RowWriter.encodeColumns(stored, table.keyColumns()),
+                                encodeCompleteKey(received, table.keyColumns()),
+                                previousKey == null || format.isSynthetic()
+                                        ? null
+                                        : previousFormat.convertKey(previousKey, format),
+                                identity.hashKey(received, true),
+                                identity.hashDeclaredColumns(received, true)));
+                    } catch (SQLException e) {
+                        throw new OfficeDatabaseException(
+                                "cannot store the keys of table " + table.getDisplayName() + " in a temporary file: "
+                                        + e.getMessage(),
+                                e);
+                    }
+                });
+    }
+
+    private static byte @Nullable [] encodeCompleteKey(Row row, List<Integer> columns) {
+        return columns.stream().anyMatch(row::isNull) ? null : RowWriter.encodeColumns(row, columns);
     }
 
     private byte[] overlayImage(Row stored, byte @Nullable [] pendingImage) {
@@ -119,11 +111,5 @@ final class StoredRowScanner {
             }
         }
         return image.finishRow();
-    }
-
-    static byte[] encodeColumns(Row row, List<Integer> columns) {
-        RowWriter output = new RowWriter(columns.size());
-        columns.forEach(column -> output.addValue(row, column));
-        return output.finishRow();
     }
 }

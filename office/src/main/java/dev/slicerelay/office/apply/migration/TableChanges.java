@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges;
+import dev.slicerelay.office.apply.rows.UnkeyedRows;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
@@ -69,13 +70,15 @@ final class TableChanges {
                                 column, codec.formatStoredValue(table.getLocal(), definitions.get(column)))));
         try (SpillBuffer storage = new SpillBuffer(TemporaryFiles.getDirectory(), MAX_CHUNK_BYTES)) {
             TableChanges changes = new TableChanges(table, operation, storage);
-            dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getRowSource(), result -> {
-                byte[] image = decoder.mapRow(result);
-                if (operation == Operation.DELETE
-                        || !pending.hasChange(table.getIndex(), RowWriter.extractKey(table.getTable(), image))) {
-                    changes.addImage(image);
-                }
-            });
+            dialect.getSession()
+                    .scanRows("SELECT " + outputs + UnkeyedRows.formatKeyedRows(table.getLocal()), result -> {
+                        byte[] image = decoder.mapRow(result);
+                        if (operation == Operation.DELETE
+                                || !pending.hasChange(
+                                        table.getIndex(), RowWriter.extractKey(table.getTable(), image))) {
+                            changes.addImage(image);
+                        }
+                    });
             changes.finishChunk();
             for (StoredChunk chunk : changes.chunks) {
                 consumer.accept(new Message.Chunk(

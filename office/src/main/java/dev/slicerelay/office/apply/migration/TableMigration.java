@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
@@ -13,6 +12,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.UnkeyedRows;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -59,13 +59,13 @@ final class TableMigration {
     }
 
     /** Returns, by column index, the expressions of the initial values that {@link TableChanges} must write. */
-    Map<Integer, String> migrateTable(TableReloads reloads, KeyComparisons comparisons) throws SQLException {
+    Map<Integer, String> migrateTable(TableReloads reloads, boolean isCopy, boolean isRenumbered) throws SQLException {
         boolean replacesKey = mapping.keyChanged()
                 && local.isSameSet(local.getPrimaryKey(), SqlText.getColumnNames(previous, previous.keyColumns()));
         List<String> removedColumns =
                 mapping.listRemovedColumns().stream().map(Column::name).toList();
         LocalReferences references = new LocalReferences(dialect, mapping);
-        references.detachKeys(removedColumns, replacesKey, reloads, comparisons);
+        references.detachKeys(removedColumns, replacesKey, reloads, isCopy, isRenumbered);
         if (replacesKey) {
             statements.dropPrimaryKey(name);
             for (String column : local.getPrimaryKey()) {
@@ -96,12 +96,46 @@ final class TableMigration {
         for (String column : replacedColumns) {
             removeColumn(column);
         }
-        if (replacesKey) {
+        if (UnkeyedRows.hasMarkColumn(local) && mapping.keyChanged()) {
+            separateUnkeyedRows(references);
+        }
+        if (replacesKey && UnkeyedRows.hasMarkColumn(local)) {
+            statements.postponePrimaryKey(name);
+        } else if (replacesKey) {
             statements.addPrimaryKey(mapping.table(), local);
         }
         references.attachKeys();
         displacedColumns.redirectWrites(dialect, mapping.table());
         return unwrittenValues;
+    }
+
+    /** Lets each of the {@link UnkeyedRows} that has a free key keep it, and removes that of the others. */
+    private void separateUnkeyedRows(LocalReferences references) throws SQLException {
+        List<String> key =
+                SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
+        LocalTable table = dialect.readCatalog().getTable(name);
+        String hasKey = UnkeyedRows.MARK_COLUMN + " IS NOT NULL"
+                + SqlText.joinEach(key, "", column -> " AND " + SqlText.quoteName(column) + " IS NOT NULL");
+        String prefix = dialect.getLocalValueSyntax().formatUpdatePrefix(table) + " SET ";
+        String hasRows = "SELECT 1 FROM " + table.formatRowSource() + " WHERE " + hasKey;
+        if (session.hasRows(hasRows)) {
+            statements.runUncheckedUpdate(
+                    name,
+                    () -> session.executeSql(prefix + UnkeyedRows.MARK_COLUMN + " = NULL WHERE " + hasKey + " AND ("
+                            + SqlText.quoteNames(key) + ") IN (SELECT " + SqlText.quoteNames(key) + " FROM "
+                            + table.formatRowSource() + " GROUP BY " + SqlText.quoteNames(key)
+                            + " HAVING count(*) = 1)"));
+        }
+        if (session.hasRows(hasRows)) {
+            references.requireNoChild(key.getLast(), hasKey);
+            if (table.getColumn(key.getLast()).notNull()) {
+                statements.dropNotNull(name, key.getLast());
+            }
+            statements.runUncheckedUpdate(
+                    name,
+                    () -> session.executeSql(prefix + SqlText.quoteName(key.getLast()) + " = NULL WHERE " + hasKey));
+        }
+        SchemaObjects.createReferencedIndex(dialect, name, key);
     }
 
     /** Returns the changes of type that {@link #migrateTable} has attempted. */

@@ -1,7 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -32,10 +31,9 @@ final class TableSetMigration {
     private final SchemaStatements statements;
     private final SchemaObjects objects;
     private final TableReloads reloads;
-    private final KeyComparisons comparisons;
 
-    TableSetMigration(Dialect dialect, SchemaObjects objects, TableReloads reloads, KeyComparisons comparisons) {
-        this.comparisons = comparisons;
+    TableSetMigration(Dialect dialect, SchemaObjects objects, TableReloads reloads) {
+
         this.reloads = reloads;
         this.dialect = dialect;
         this.objects = objects;
@@ -110,50 +108,24 @@ final class TableSetMigration {
             }
         }
         new LocalValues(dialect).renameEntries(renames);
-        for (TableMapping mapping : mappings) {
-            moveSavedValuesToKey(mapping);
-        }
     }
 
     /** Returns the name under which the entries of a previous {@code column} identify their rows after the migration. */
-    private String findEntryName(TableMapping mapping, Column column) throws SQLException {
+    private static String findEntryName(TableMapping mapping, Column column) {
         for (Column next : mapping.table().columns()) {
             if (mapping.hasConclusiveIds() && next.id() == column.id()) {
                 return next.name();
             }
         }
         ColumnMapping successor = mapping.findSuccessor(column).orElse(null);
-        boolean keepsValues = successor != null
-                && (!mapping.isReplacement(successor)
-                        || (!mapping.reloaded()
-                                && mapping.listKeyColumns().contains(successor)
-                                && hasValue(mapping, column)));
-        return successor != null && keepsValues ? successor.column().name() : getSavedName(mapping, column);
-    }
-
-    /** Without a value, nothing shows that another column is a copy of {@code column}. */
-    private boolean hasValue(TableMapping mapping, Column column) throws SQLException {
-        return session.hasRows("SELECT 1 FROM " + mapping.local().formatRowSource() + " WHERE "
-                + SqlText.quoteName(column.name()) + " IS NOT NULL");
+        return successor != null && !mapping.isReplacement(successor)
+                ? successor.column().name()
+                : getSavedName(mapping, column);
     }
 
     /** Values that were saved under a dropped column must not match the different column that takes its name. */
-    static String getSavedName(TableMapping mapping, Column removed) {
+    private static String getSavedName(TableMapping mapping, Column removed) {
         return mapping.hasColumnName(removed.name()) ? removed.name() + "~" : removed.name();
-    }
-
-    /** Values that were saved under a former key stay restorable after it is dropped, if the relay has proven the key to be its copy. */
-    private void moveSavedValuesToKey(TableMapping mapping) throws SQLException {
-        if (mapping.reloaded() || mapping.table().keyColumns().size() > 1) {
-            return;
-        }
-        ColumnMapping key = mapping.columns().get(mapping.table().keyColumns().getFirst());
-        for (Column removed : mapping.listRemovedColumns()) {
-            if (comparisons.isCopy(mapping.table(), removed, key.column())
-                    && key.isCopyOf(dialect, mapping.local(), removed)) {
-                new LocalValues(dialect).replaceKeyColumn(mapping.table(), getSavedName(mapping, removed));
-            }
-        }
     }
 
     /** Renames through temporary names, since tables may have swapped theirs. */

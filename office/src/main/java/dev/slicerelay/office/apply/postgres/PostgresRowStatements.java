@@ -203,6 +203,33 @@ final class PostgresRowStatements implements RowStatements {
         }
     }
 
+    /** A table with a rule allows no WITH clause, and so must be the only one. */
+    @Override
+    public int executeTogether(List<TableStatement> statements) throws SQLException {
+        TableStatement last = statements.getLast();
+        String prefix = SqlText.joinRange(
+                statements.size() - 1,
+                ", ",
+                index -> "_slicerelay_write_" + index + " AS ("
+                        + statements.get(index).sql() + ")");
+        Object[] parameters = statements.stream()
+                .flatMap(statement -> statement.parameters().stream())
+                .toArray();
+        int[] rowCount = new int[1];
+        SqlSession.SqlAction write = () -> rowCount[0] = dialect.getSession()
+                .executeUpdate((prefix.isEmpty() ? "" : "WITH " + prefix + " ") + last.sql(), parameters);
+        if (last.table() == null) {
+            write.run();
+        } else {
+            PostgresTriggerGuard.runWrite(
+                    dialect.getSession(),
+                    last.table(),
+                    last.sql().startsWith("DELETE") ? Operation.DELETE : Operation.UPDATE,
+                    write);
+        }
+        return rowCount[0];
+    }
+
     /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */
     @Override
     public void probeRefusals(

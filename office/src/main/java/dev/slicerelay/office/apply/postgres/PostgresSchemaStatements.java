@@ -18,6 +18,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLState;
@@ -349,6 +350,31 @@ final class PostgresSchemaStatements extends SchemaStatements {
     @Override
     public void addPrimaryKey(Table table, LocalTable previous) throws SQLException {
         alterTable(dialect.getTableName(table), "ADD " + formatPrimaryKey(table));
+    }
+
+    @Override
+    public void postponePrimaryKey(TableName table) throws SQLException {
+        String option = dialect.readRowSource(table).equals(table.toSql()) ? "" : " NO INHERIT";
+        alterTable(table, "ADD CONSTRAINT " + POSTPONED_KEY + " CHECK (true)" + option + " NOT VALID");
+    }
+
+    /** Foreign keys depend on the index, so it must become that of the key. A partitioned table does not allow that. */
+    @Override
+    public void restorePrimaryKey(Table table, LocalTable local) throws SQLException {
+        alterTable(local.name(), "DROP CONSTRAINT IF EXISTS " + POSTPONED_KEY);
+        Optional<String> index = findOwnKeyIndex(table, local).filter(_ -> local.inheritable());
+        String key = formatPrimaryKey(table);
+        alterTable(
+                local.name(),
+                "ADD "
+                        + index.map(name -> key.substring(0, key.indexOf(" PRIMARY KEY ("))
+                                        + " PRIMARY KEY USING INDEX " + SqlText.quoteName(name))
+                                .orElse(key));
+    }
+
+    @Override
+    public boolean roundsValue(TableName table, Column from, Column to) throws SQLException {
+        return new PostgresConversions(dialect).roundsValue(dialect.readRowSource(table), from.name(), to.sqlType());
     }
 
     @Override

@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,6 @@ public final class ChangeApplier {
             Dialect dialect,
             BoundSchema schema,
             PendingChanges pending,
-            PlaceholderRows placeholders,
             SqlAttempt attempt,
             SqlSession.SqlAction indexNewTables)
             throws SQLException {
@@ -79,7 +79,6 @@ public final class ChangeApplier {
         writer = new ChangeWriter(
                 dialect,
                 pending,
-                placeholders,
                 hasImmediateConstraints(attempt)
                         ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});
@@ -282,6 +281,29 @@ public final class ChangeApplier {
             bulkLoad.finishLoad();
             bulkLoad = null;
         }
+    }
+
+    /**
+     * Deletes the {@link UnkeyedRows} that nothing retains, with all that this unblocks, and returns their number.
+     *
+     * @param areValuesSaved tests whether this transaction has saved the local values of a table's rows
+     */
+    public int deleteUnkeyedRows(IntPredicate areValuesSaved) throws SQLException {
+        List<UnkeyedRows> tables = UnkeyedRows.listTables(dialect, schema);
+        int totalCount = 0;
+        for (int previousCount = -1; !tables.isEmpty() && totalCount > previousCount; ) {
+            finishChanges();
+            previousCount = totalCount;
+            for (UnkeyedRows rows : tables) {
+                totalCount +=
+                        rows.deleteRows(areValuesSaved.test(rows.getTable().getIndex()));
+            }
+            if (totalCount > previousCount && !pending.listTables().isEmpty()) {
+                pending.queueWaitingChanges();
+                pending.queueIndefiniteChanges();
+            }
+        }
+        return totalCount;
     }
 
     /** Repeats the inserts that may have conflicted with a key whose delete arrived after them. */

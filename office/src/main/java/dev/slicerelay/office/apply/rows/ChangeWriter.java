@@ -46,7 +46,7 @@ public final class ChangeWriter {
     private final Dialect dialect;
     private final RowStatements statements;
     private final LocalValues localValues;
-    private final PlaceholderRows placeholders;
+
     private final CaseFoldedSearch caseFoldedSearch;
     private final UnrestoredRows unrestoredRows;
     private final SqlAction checkAfterWrite;
@@ -63,8 +63,8 @@ public final class ChangeWriter {
 
     private record RefusedValue(String columnName, LocalValues.Entry entry, String reason) {}
 
-    ChangeWriter(Dialect dialect, PendingChanges pending, PlaceholderRows placeholders, SqlAction checkAfterWrite) {
-        this.placeholders = placeholders;
+    ChangeWriter(Dialect dialect, PendingChanges pending, SqlAction checkAfterWrite) {
+
         caseFoldedSearch = new CaseFoldedSearch(dialect, pending);
         unrestoredRows = new UnrestoredRows(pending);
         this.dialect = dialect;
@@ -315,7 +315,7 @@ public final class ChangeWriter {
             caseFoldedSearch.invalidateTable(table);
             for (Write write : groupWrites(table, group)) {
                 if (write.operation() == Operation.DELETE) {
-                    placeholders.saveRows(localValues, table, write.createBatch(table));
+                    localValues.saveRows(table, write.createBatch(table));
                 }
                 writes.add(new TableWrite(table, write.operation(), write.columns(), write.createBatch(table)));
             }
@@ -350,7 +350,7 @@ public final class ChangeWriter {
     }
 
     private int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        placeholders.saveRows(localValues, table, keys);
+        localValues.saveRows(table, keys);
         return statements.deleteRows(table, keys);
     }
 
@@ -402,7 +402,7 @@ public final class ChangeWriter {
     }
 
     /** Gives inserted {@code rows} their saved local values. One that the database or {@code check} refuses is tried again later. */
-    private void restoreLocalValues(BoundTable table, RowBatch rows, SqlConsumer<List<LocalValues.Entry>> check)
+    void restoreLocalValues(BoundTable table, RowBatch rows, SqlConsumer<List<LocalValues.Entry>> check)
             throws SQLException {
         for (RefusedValue value : tryRestoreValues(table, rows, check)) {
             unrestoredRows.addRow(

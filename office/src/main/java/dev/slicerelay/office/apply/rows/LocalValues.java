@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.rows;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
@@ -90,29 +91,87 @@ public final class LocalValues {
         }
     }
 
-    /** Saves the local values of the rows with {@code keys}, which are about to be deleted. */
-    void saveRows(BoundTable table, RowBatch keys) throws SQLException {
-        saveRows(table, table.getTable().keyColumns(), keys);
-    }
-
-    /** Saves the local values of the rows with {@code keys} under their values in the unique columns {@code entryKey}. */
-    public void saveRows(BoundTable table, List<Integer> entryKey, RowBatch keys) throws SQLException {
+    /** Saves the local values of the rows with {@code keys}, which are about to be deleted. Returns the number of entries. */
+    public int saveRows(BoundTable table, RowBatch keys) throws SQLException {
         if (!table.getLocalColumns().isEmpty() && dialect.getTransactions().hasConcurrentWriters()) {
             // The lookup locks the rows, so that no value is committed between the save and the delete.
             statements.findMatches(table.getSizeLookup(), keys, (_, _) -> {});
         }
+        int entryCount = 0;
         for (LocalColumn column : table.getLocalColumns()) {
-            statements.executeForMatches(
-                    formatSavePrefix(table.getTable(), entryKey, table.getLocal(), column) + ", ",
+            entryCount += statements.executeForMatches(
+                    formatSavePrefix(table.getTable(), table.getTable().keyColumns(), table.getLocal(), column) + ", ",
                     table.getRowLookup().matches(),
                     formatSaveSuffix(column),
                     keys);
         }
+        return entryCount;
     }
 
-    /** As {@link #saveRows}, for generated {@code keys}. The key's name gets a suffix, so that no delivered row matches the entries. */
-    void saveUnidentifiedRows(BoundTable table, RowBatch keys) throws SQLException {
-        saveRows(table, keys);
+    /** Saves the local values of the one of the {@link UnkeyedRows} that satisfies {@code condition}, under {@code identity} or else its mark. */
+    void saveUnkeyedRow(BoundTable table, List<Integer> identity, String condition) throws SQLException {
+        Column mark = new Column(0, UnkeyedRows.MARK_COLUMN, ValueKind.TEXT, 0, "text", false);
+        List<Column> key = identity.isEmpty() ? List.of(mark) : table.getTable().getColumns(identity);
+        for (LocalColumn column : table.getLocalColumns()) {
+            String entryKey = formatEntryKey(table.getTable(), table.getLocal(), new SavedColumn(key, column));
+            String rows = " FROM " + table.getRowSource() + " AS p WHERE " + condition;
+            session.executeSql(
+                    "DELETE FROM _slicerelay_local_value WHERE (table_name, key_columns, row_key, column_name) IN (SELECT "
+                            + entryKey + rows + ")");
+            session.executeSql("INSERT INTO _slicerelay_local_value SELECT " + entryKey + ", "
+                    + syntax.formatSavedValue(qualifyColumn(column.name()), column) + rows + formatSaveSuffix(column));
+        }
+    }
+
+    /** Saves the values that the rows with {@code keys} have in a replicated column, under its name with the suffix {@code ~}. */
+    void archiveValues(BoundTable table, int columnIndex, RowBatch keys) throws SQLException {
+        Table definition = table.getTable();
+        LocalColumn column =
+                table.getLocal().getColumn(definition.columns().get(columnIndex).name());
+        String entryKey = formatEntryKey(
+                definition, table.getLocal(), definition.getColumns(definition.keyColumns()), column.name() + "~");
+        statements.executeForMatches(
+                "INSERT INTO _slicerelay_local_value SELECT " + entryKey + ", "
+                        + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " FROM "
+                        + table.getRowSource() + " AS p, ",
+                table.getRowLookup().matches(),
+                ON_CONFLICT,
+                keys);
+    }
+
+    /** Returns the condition that the row {@code p} has a value in {@code column} that a delete would save. */
+    String formatHasValue(LocalColumn column) {
+        return "true" + formatSaveCondition(column);
+    }
+
+    /** Moves the entries that were saved under {@code previousKey} to {@code key}. */
+    void moveEntries(BoundTable table, byte[] previousKey, byte[] key) throws SQLException {
+        List<Column> keyColumns = table.getTable().getColumns(table.getTable().keyColumns());
+        List<Lookup.Match> matches = table.getRowLookup().matches();
+        for (LocalColumn column : table.getLocalColumns()) {
+            SavedColumn saved = new SavedColumn(keyColumns, column);
+            for (Entry entry :
+                    readEntries(table, saved, matches, table.createKeyBatch(List.of(previousKey), row -> row))) {
+                List<Entry> targets = new ArrayList<>();
+                statements.evaluateExpression(
+                        formatRowKey(table.getLocal(), keyColumns),
+                        matches,
+                        table.createKeyBatch(List.of(key), row -> row),
+                        collectEntries(targets));
+                deleteEntries(table, saved, targets);
+                session.executeUpdate(
+                        "UPDATE _slicerelay_local_value SET row_key = ?" + IS_ENTRY,
+                        targets.getFirst().rowKey(),
+                        table.getTable().getDisplayName(),
+                        formatKeyColumns(keyColumns),
+                        entry.rowKey(),
+                        column.name());
+            }
+        }
+    }
+
+    /** Gives the name of the key a suffix in the entries that were saved under {@code keys}, so that no delivered row matches them. */
+    void detachEntries(BoundTable table, RowBatch keys) throws SQLException {
         List<Column> key = table.getTable().getColumns(table.getTable().keyColumns());
         String tableName = table.getTable().getDisplayName();
         for (LocalColumn column : table.getLocalColumns()) {
@@ -120,7 +179,7 @@ public final class LocalValues {
                     table, new SavedColumn(key, column), table.getRowLookup().matches(), keys)) {
                 List<String> names = key.stream().map(Column::name).toList();
                 do {
-                    names = names.stream().map(name -> name + "~placeholder").toList();
+                    names = names.stream().map(name -> name + "~").toList();
                 } while (session.hasRows(
                         "SELECT 1 FROM _slicerelay_local_value" + IS_ENTRY,
                         tableName,
@@ -175,7 +234,7 @@ public final class LocalValues {
     }
 
     /** Sets the local columns of the rows with {@code keys} to their defaults, except one that is referenced or refuses its default. */
-    public void resetRows(BoundTable table, RowBatch keys) throws SQLException {
+    void resetRows(BoundTable table, RowBatch keys) throws SQLException {
         LocalTable local = table.getLocal();
         SchemaStatements schemaStatements = dialect.getSchemaStatements();
         List<LocalForeignKey> foreignKeys = dialect.readCatalog().getForeignKeysTo(local.name());
@@ -192,18 +251,8 @@ public final class LocalValues {
         }
     }
 
-    /** Deletes the entries that were saved under {@code keys}. */
-    public void deleteEntries(BoundTable table, RowBatch keys) throws SQLException {
-        List<Column> key = table.getTable().getColumns(table.getTable().keyColumns());
-        for (LocalColumn column : table.getLocalColumns()) {
-            SavedColumn saved = new SavedColumn(key, column);
-            deleteEntries(
-                    table, saved, readEntries(table, saved, table.getRowLookup().matches(), keys));
-        }
-    }
-
     /** Deletes the entries that were saved under the values that the stored rows with {@code keys} have in {@code entryKey}. */
-    public void deleteEntries(BoundTable table, List<Integer> entryKey, RowBatch keys) throws SQLException {
+    void deleteEntries(BoundTable table, List<Integer> entryKey, RowBatch keys) throws SQLException {
         for (LocalColumn column : table.getLocalColumns()) {
             SavedColumn saved = new SavedColumn(table.getTable().getColumns(entryKey), column);
             List<Entry> entries = new ArrayList<>();
@@ -416,20 +465,6 @@ public final class LocalValues {
         }
     }
 
-    /** Moves the entries whose key is {@code formerColumn} to the key of {@code table}, unless that has a newer entry. */
-    public void replaceKeyColumn(Table table, String formerColumn) throws SQLException {
-        String keyColumns = formatKeyColumns(table.getColumns(table.keyColumns()));
-        session.executeUpdate(
-                "UPDATE _slicerelay_local_value AS v SET key_columns = ?" + IN_GROUP
-                        + " AND NOT EXISTS (SELECT 1 FROM _slicerelay_local_value" + IN_GROUP
-                        + " AND row_key = v.row_key AND column_name = v.column_name)",
-                keyColumns,
-                table.getDisplayName(),
-                SqlText.quoteName(formerColumn),
-                table.getDisplayName(),
-                keyColumns);
-    }
-
     /** Entries that {@code target} already has belong to a former table of that name, and get a suffix. */
     private void moveGroup(Group source, Group target) throws SQLException {
         if (session.hasRows(
@@ -489,16 +524,24 @@ public final class LocalValues {
 
     /** Returns the four expressions of the primary key of the entry of the row {@code p}. */
     private String formatEntryKey(Table table, LocalTable local, SavedColumn saved) {
+        return formatEntryKey(table, local, saved.key(), saved.column().name());
+    }
+
+    private String formatEntryKey(Table table, LocalTable local, List<Column> key, String columnName) {
         return String.join(
                 ", ",
                 syntax.quoteLiteral(table.getDisplayName()),
-                syntax.quoteLiteral(formatKeyColumns(saved.key())),
-                syntax.formatJsonArray(SqlText.joinEach(
-                        saved.key(),
-                        ", ",
-                        key -> syntax.formatKeyText(
-                                qualifyColumn(key.name()), key.kind(), local.getColumn(key.name())))),
-                syntax.quoteLiteral(saved.column().name()));
+                syntax.quoteLiteral(formatKeyColumns(key)),
+                formatRowKey(local, key),
+                syntax.quoteLiteral(columnName));
+    }
+
+    private String formatRowKey(LocalTable local, List<Column> key) {
+        return syntax.formatJsonArray(SqlText.joinEach(
+                key,
+                ", ",
+                column -> syntax.formatKeyText(
+                        qualifyColumn(column.name()), column.kind(), local.getColumn(column.name()))));
     }
 
     private static String formatKeyColumns(List<Column> key) {

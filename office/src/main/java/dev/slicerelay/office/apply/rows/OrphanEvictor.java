@@ -152,7 +152,7 @@ public final class OrphanEvictor {
                 column -> columns.contains(column) ? table.getSqlColumn(column) : "NULL");
         List<Change> batch = new ArrayList<>();
         long[] batchBytes = new long[1];
-        dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getRowSource(), result -> {
+        dialect.getSession().scanRows("SELECT " + outputs + UnkeyedRows.formatKeyedRows(table.getLocal()), result -> {
             byte[] image = table.getRowDecoder().mapRow(result);
             batch.add(new Change(table.getIndex(), RowWriter.extractKey(table.getTable(), image), image));
             batchBytes[0] += image.length;

@@ -192,6 +192,22 @@ final class SqliteRowStatements implements RowStatements {
         return rowCount;
     }
 
+    @Override
+    public int executeTogether(List<TableStatement> statements) throws SQLException {
+        int rowCount = 0;
+        try {
+            for (TableStatement statement : statements) {
+                guard.beginTableStatement(
+                        statement.table() == null ? -1 : statement.table().getIndex());
+                rowCount = session.executeUpdate(
+                        statement.sql(), statement.parameters().toArray());
+            }
+        } finally {
+            guard.endStatement();
+        }
+        return rowCount;
+    }
+
     private static boolean writesTable(TableWrite write, TableName name) {
         LocalTable table = write.table().getLocal();
         return write.operation() != Operation.INSERT

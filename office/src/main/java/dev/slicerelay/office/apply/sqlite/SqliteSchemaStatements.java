@@ -218,6 +218,11 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public boolean hasUntypedColumns() {
+        return true;
+    }
+
+    @Override
     public void convertSavedReferences(TableName table, Column from, Column to) throws SQLException {
         UnaryOperator<String> formatValue = name -> SqliteConversions.formatConversion(
                 from, new Column(to.id(), name, to.kind(), to.scale(), to.sqlType(), false));
@@ -306,6 +311,22 @@ final class SqliteSchemaStatements extends SchemaStatements {
             preventRowidChange(dialect.getTableName(table), definition, key, SqlText.quoteName(key));
         }
         rebuildTable(dialect.getTableName(table), definition, SqlText::quoteName);
+    }
+
+    @Override
+    public void postponePrimaryKey(TableName table) throws SQLException {
+        SqliteTableDefinition definition = readDefinition(table);
+        definition.addConstraint("CONSTRAINT " + SqlText.quoteName(POSTPONED_KEY) + " CHECK (1)");
+        writeDefinitions(Map.of(table, definition));
+    }
+
+    @Override
+    public void restorePrimaryKey(Table table, LocalTable local) throws SQLException {
+        dropForeignKey(local.name(), POSTPONED_KEY);
+        for (String index : findOwnKeyIndex(table, local).stream().toList()) {
+            session.executeSql("DROP INDEX " + SqlText.quoteName(index));
+        }
+        addPrimaryKey(table, local);
     }
 
     /** SQLite compares by the parent's affinity and collation, which is not PostgreSQL's equality for two pairs. */

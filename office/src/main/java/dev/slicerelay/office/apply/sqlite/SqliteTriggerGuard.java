@@ -35,6 +35,7 @@ final class SqliteTriggerGuard {
     private final ConflictingInserts conflictingInserts;
     private boolean hasFunction;
     private boolean inStatement;
+    private boolean writesAnyRow;
     private int writtenTable;
     private @Nullable String writtenRow;
 
@@ -89,6 +90,13 @@ final class SqliteTriggerGuard {
         inStatement = true;
         writtenTable = tableIndex;
         writtenRow = null;
+        writesAnyRow = false;
+    }
+
+    /** As {@link #beginStatement}, for a statement that writes any rows of the table. */
+    void beginTableStatement(int tableIndex) {
+        beginStatement(tableIndex);
+        writesAnyRow = true;
     }
 
     /** Runs a statement between {@link #beginStatement} and {@link #endStatement}, possibly several times. */
@@ -111,7 +119,7 @@ final class SqliteTriggerGuard {
         if (tableIndex == writtenTable && writtenRow == null) {
             writtenRow = row;
         }
-        return inStatement && (tableIndex != writtenTable || !row.equals(writtenRow));
+        return inStatement && (tableIndex != writtenTable || !(writesAnyRow || row.equals(writtenRow)));
     }
 
     private void createFunction() throws SQLException {

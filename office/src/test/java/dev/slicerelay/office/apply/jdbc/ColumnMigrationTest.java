@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.testkit.Polling;
 import java.sql.SQLException;
@@ -250,6 +251,7 @@ class ColumnMigrationTest extends OfficeTestBase {
     void followsNameOfKeyWhoseCopyTheOfficeNeverReceived() throws SQLException {
         loadReferencedItems("item: id integer; size integer");
         selectSchema("item: old_id integer; size integer; id bigint key");
+        office.setOrigins(true);
         office.reconcileRows("item|2|2|2");
 
         checkReferencedItem("id");
@@ -324,11 +326,11 @@ class ColumnMigrationTest extends OfficeTestBase {
         checkRenumberedRows("item");
     }
 
-    @Test
-    void localValuesStaySavedWhenRowsAreRenumberedWithoutThePreviousKey() throws SQLException {
+    void localValuesStaySavedWhenTheRowsAreDeclaredNew() throws SQLException {
         loadReferencedItems("item: id integer; size integer");
         selectSchema("item: id#3 bigint; size integer");
 
+        office.declareKey(KeyDeclaration.Match.NONE);
         office.reconcileRows("item|1|9", "item|2|1", "item|3|2");
 
         assertThat(office.queryRows("SELECT shelf FROM item")).containsExactlyInAnyOrder("null", "null", "null", "s1");
@@ -344,12 +346,11 @@ class ColumnMigrationTest extends OfficeTestBase {
         loadReferencedItems("item: id integer; size integer");
         selectSchema("item: id#3 bigint; size integer");
 
+        office.setOrigins(true);
         office.reconcileRows("item|1|1", "item|2|7", "item|3|2");
 
-        // Row 2 has either changed its size, or become row 3.
-        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("s1", "null", "null");
-        assertThat(office.queryRows("SELECT key_columns, row_key, value FROM _slicerelay_local_value"))
-                .containsExactly("\"id~\"|[\"2\"]|s2");
+        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("s1", "s2", "null");
+        assertThat(office.queryRows("SELECT * FROM _slicerelay_local_value")).isEmpty();
     }
 
     private void checkRenumberedRows(String table) throws SQLException {
@@ -376,9 +377,10 @@ class ColumnMigrationTest extends OfficeTestBase {
         selectSchema("item: old_id integer; wide_id bigint");
         office.reconcileRows("item|1|1");
         selectSchema("item: old_id integer; id bigint key");
+        office.setOrigins(true);
         office.reconcileRows("item|1|1", "item|null|3");
         assertThat(office.queryRows("SELECT id FROM shelves ORDER BY id")).containsExactly("1", "3");
-        office.setKeyComparison(1, 2, true);
+
         selectSchema("item: id#2 bigint");
 
         office.reconcileRows("item|2");
@@ -451,7 +453,7 @@ class ColumnMigrationTest extends OfficeTestBase {
         selectSchema("item: id integer");
         office.reconcileRows("item|1", "item|2");
         addNote(1);
-        // The new key has no unused value under which row 1 could be retained.
+
         selectSchema("item: id integer; flag boolean key");
 
         office.reconcileRows("item|2|t", "item|3|f");
@@ -459,18 +461,10 @@ class ColumnMigrationTest extends OfficeTestBase {
         office.deliverChanges("-item|t");
 
         assertThat(office.queryRows("SELECT * FROM note")).containsExactly("1|1", "2|2");
-        assertThat(office.listExceptions()).containsExactly("RETAINED item|t");
-        assertThat(office.getDatabase().getReport().warnings())
-                .singleElement()
-                .asString()
-                .contains("Table note");
-        office.restartOffice();
-        assertThat(office.getDatabase().getReport().warnings()).hasSize(1);
-        office.executeSql("DELETE FROM note WHERE item_id = 1");
-        Polling.waitUntil(
-                "the warning has ended",
-                Duration.ofMinutes(5),
-                () -> office.getDatabase().getReport().warnings().isEmpty());
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|t", "RETAINED item|formerly 1");
+        assertThat(office.queryRows("SELECT count(*) FROM note JOIN item ON item.id = item_id"))
+                .containsExactly("2");
+        assertThat(office.getDatabase().getReport().warnings()).isEmpty();
     }
 
     @Test
@@ -478,11 +472,12 @@ class ColumnMigrationTest extends OfficeTestBase {
         loadReferencedItems("item: id integer; size integer");
         selectSchema("item: size#2 integer; code#3 text key");
 
+        office.setOrigins(false, "2>b");
         office.reconcileRows("item|2|b");
 
         assertThat(office.queryRows("SELECT id, code, item_id FROM item LEFT JOIN note ON item_id = id"))
-                .containsExactlyInAnyOrder("null|b|null", "1|~removed-0|1");
-        assertThat(office.listExceptions()).containsExactly("RETAINED item|~removed-0");
+                .containsExactlyInAnyOrder("null|b|null", "1|null|1");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|formerly 1");
     }
 
     @Test
@@ -490,6 +485,7 @@ class ColumnMigrationTest extends OfficeTestBase {
         loadReferencedItems("item: id integer; size integer");
         selectSchema("item: id double precision; size integer; code text key");
 
+        office.setOrigins(false, "1>a");
         office.reconcileRows("item|1|1|a");
 
         assertThat(office.queryRows("SELECT code, item_id FROM item LEFT JOIN note ON item_id = id"))

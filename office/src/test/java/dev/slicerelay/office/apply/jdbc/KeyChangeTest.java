@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Local values and children stay with their rows through a change of the key, or else stay saved. */
 class KeyChangeTest extends KeyChangeTestBase {
     private static final String PART = "part: id integer; item_id integer > item.id";
-    private static final String UUID_PREFIX = "00000000-0000-0000-0000-00000000000";
 
     @Test
     void retainedRowThatLacksTheNewKeyAffectsNoOtherRow() throws SQLException {
@@ -27,12 +26,11 @@ class KeyChangeTest extends KeyChangeTestBase {
 
         assertShelves("code", "a|s1", "b|s2");
         assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED");
-        assertThat(listWarningKinds()).isEmpty();
-
         office.executeSql("DELETE FROM note");
         office.retryExceptions();
         office.deliverChanges("+item|a|10");
-        assertShelves("serial", "10|s1", "20|s2");
+        assertShelves("serial", "10|null", "20|s2");
+        assertThat(listSavedValues()).isNotEmpty().allMatch(entry -> entry.endsWith("|s1"));
     }
 
     @Test
@@ -74,30 +72,6 @@ class KeyChangeTest extends KeyChangeTestBase {
         migrateItems("id integer; code text unique; serial bigint key", "1|b|10", "2|a|20");
 
         assertShelves("serial", "10|s1", "20|s2");
-    }
-
-    @Test
-    void fewRenumberedRowsKeepTheirValuesIfTwoColumnsIdentifyThem() throws SQLException {
-        loadItems("id integer; name text; code text", "1|a|x", "2|b|y", "3|c|z", "4|d|u", "5|e|v");
-
-        migrateItems("id#4 integer; name#2 text; code#3 text", "1|a|x", "2|b|changed", "3|c|z", "5|d|u", "4|e|v");
-
-        assertShelves("name", "a|s1", "b|s2", "c|s3", "d|s4", "e|s5");
-        assertThat(listSavedValues()).isEmpty();
-    }
-
-    @Test
-    void valuesOfIndistinguishableRowsStaySavedUnderAReplacedKey() throws SQLException {
-        loadItems("id integer; name text", "1|a", "2|b", "3|same", "4|same");
-        addNote("id", "integer", "3");
-
-        migrateItems("id#3 bigint; name#2 text", "1|a", "2|b", "3|same", "4|same");
-
-        assertShelves("id", "1|s1", "2|s2", "3|null", "4|null");
-        assertThat(listSavedValues()).containsExactlyInAnyOrder("\"id~\"|[\"3\"]|s3", "\"id~\"|[\"4\"]|s4");
-        assertThat(listWarningKinds()).containsExactly(Warning.Kind.LOCAL_VALUES_UNMATCHED);
-        office.executeSql("INSERT INTO note VALUES (1)");
-        assertThat(office.listExceptions()).isEmpty();
     }
 
     @Test
@@ -185,15 +159,6 @@ class KeyChangeTest extends KeyChangeTestBase {
     }
 
     @Test
-    void extendedKeyGivesLocalValuesToTheUnchangedRow() throws SQLException {
-        loadItems("id integer; name text", "1|a", "2|b");
-
-        migrateItems("id integer key; name text; revision integer key", "1|new|1", "1|a|2", "2|c|1");
-
-        assertShelves("id, revision", "1|1|null", "1|2|s1", "2|1|s2");
-    }
-
-    @Test
     void emptyTableDoesNotShowThatANewKeyIsACopy() throws SQLException {
         loadItems("id integer; new_id bigint", "1|2", "2|1");
         office.reconcileRows();
@@ -227,68 +192,6 @@ class KeyChangeTest extends KeyChangeTestBase {
         assertShelves("serial", "10|s1", "20|s1", "30|s2");
     }
 
-    @Test
-    void copiedKeyAndOneColumnOutweighSwappedUniqueValues() throws SQLException {
-        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c");
-        addNote("id", "integer", "1");
-
-        migrateItems("id#4 bigint; rank#2 integer unique; name#3 text", "1|2|a", "2|1|b", "3|3|c");
-
-        assertShelves("id, rank", "1|2|s1", "2|1|s2", "3|3|s3");
-        assertNewRowIsRetainedByNote("50|4|d");
-    }
-
-    @Test
-    void copiedKeyOutweighsValuesThatShiftThroughAllRows() throws SQLException {
-        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c");
-        addNote("id", "integer", "1");
-
-        migrateItems("id#4 bigint; rank#2 integer unique; name#3 text", "1|2|a", "2|3|b", "3|4|c", "4|1|d");
-
-        assertShelves("id, rank", "1|2|s1", "2|3|s2", "3|4|s3", "4|1|null");
-        assertNewRowIsRetainedByNote("50|5|e");
-    }
-
-    @Test
-    void valuesStaySavedIfAUniqueKeyAndAnotherColumnNameDifferentRows() throws SQLException {
-        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c");
-
-        migrateItems("id#4 text; rank#2 integer unique; name#3 text", "x|2|a", "y|1|b", "z|3|changed");
-
-        assertShelves("id", "x|null", "y|null", "z|s3");
-        assertThat(listSavedValues()).containsExactlyInAnyOrder("\"id~\"|[\"1\"]|s1", "\"id~\"|[\"2\"]|s2");
-    }
-
-    @Test
-    void valuesStaySavedIfEitherTheKeysOrTheUniqueValuesWereSwapped() throws SQLException {
-        loadItems("id integer; rank integer unique", "1|1", "2|2", "3|3");
-
-        migrateItems("id#3 bigint; rank#2 integer unique", "1|2", "2|1", "3|3");
-
-        assertShelves("id", "1|null", "2|null", "3|s3");
-        assertThat(listSavedValues()).hasSize(2);
-    }
-
-    @Test
-    void uniqueKeyIdentifiesRenumberedRowsWhoseOtherValuesShift() throws SQLException {
-        loadItems("id integer; code text unique; price integer", "1|a|10", "2|b|20", "3|c|30");
-
-        migrateItems("id#4 bigint; code#2 text unique; price#3 integer", "11|a|20", "12|b|30", "13|c|40");
-
-        assertShelves("code", "a|s1", "b|s2", "c|s3");
-    }
-
-    @Test
-    void reusedUniqueValueGetsNoLocalValueUnderACopiedKey() throws SQLException {
-        loadItems("id integer; rank integer unique; name text", "1|1|a", "2|2|b", "3|3|c", "4|4|d", "5|5|e");
-        addNote("id", "integer", "1");
-
-        migrateItems("id#4 bigint; rank#2 integer unique; name#3 text", "1|1|a", "2|2|b", "30|3|x");
-        office.deliverChanges("+item|40|4|y", "+item|5|5|e");
-
-        assertShelves("id", "1|s1", "2|s2", "30|null", "40|null", "5|s5");
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"id", "new_id"})
     void retainedRowThatLacksACopiedKeyKeepsItsKeyValue(String keyName) throws SQLException {
@@ -297,7 +200,7 @@ class KeyChangeTest extends KeyChangeTestBase {
         migrateItems("id integer; name text; new_id bigint", "2|b|2");
         office.executeSql("DELETE FROM note WHERE item_key = 4");
 
-        office.setKeyComparison(1, 3, true);
+        office.setOrigins(true);
         migrateItems(keyName + "#3 bigint; name#2 text", "2|b");
 
         assertShelves(keyName, "1|s1", "2|s2");
@@ -305,21 +208,6 @@ class KeyChangeTest extends KeyChangeTestBase {
         assertShelves(keyName, "1|s1", "2|s2", "3|s3", "4|s4");
         assertThat(listSavedValues()).isEmpty();
         assertNewRowIsRetainedByNote("50|e");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"id", "new_id"})
-    void indistinguishableRowsKeepTheirChildrenDespiteAVaryingDefault(String keyName) throws SQLException {
-        office.executeSql("CREATE TABLE item (id integer PRIMARY KEY, name text, origin text DEFAULT (lower('NEW')))");
-        loadItems("id integer; name text", "1|same", "2|same", "3|c");
-        office.executeSql("UPDATE item SET origin = 'old'");
-        addNote("id", "integer", "1");
-
-        migrateItems(keyName + "#3 bigint; name#2 text", "1|same", "2|same", "3|c");
-
-        assertShelves(keyName + ", origin", "1|new|null", "2|new|null", "3|old|s3");
-        assertThat(listSavedValues()).hasSize(4).allMatch(entry -> entry.startsWith("\"id~\""));
-        assertNewRowIsRetainedByNote("50|d");
     }
 
     @ParameterizedTest
@@ -341,7 +229,7 @@ class KeyChangeTest extends KeyChangeTestBase {
         loadItems("id integer", "1", "2");
         addNote("id", "integer", "1");
 
-        office.setKeyComparison(1, 2, false);
+        office.setOrigins(false, "1>1", "2>2");
         migrateItems("id integer; serial integer key", "1|1", "2|2");
         office.deliverChanges("+item|50|3");
         office.executeSql("INSERT INTO note VALUES (50)");
@@ -351,22 +239,11 @@ class KeyChangeTest extends KeyChangeTestBase {
     }
 
     @Test
-    void valueThatMovesToAnotherRowDoesNotShowARenumbering() throws SQLException {
-        loadItems("id integer; name text; price integer", "1|same|1", "2|same|1", "3|c|30", "4|d|40", "5|e|50");
-        addNote("id", "integer", "1");
-
-        migrateItems(
-                "id#4 bigint; name#2 text; price#3 integer", "1|same|30", "2|same|1", "3|other|31", "4|d|40", "5|e|50");
-
-        assertThat(office.queryRows("SELECT id FROM item")).containsExactlyInAnyOrder("1", "2", "3", "4", "5");
-        assertNewRowIsRetainedByNote("50|f|60");
-    }
-
-    @Test
     void foreignKeyFollowsTheKeysNameIfNoReferencedRowIsRenumbered() throws SQLException {
         loadItems("id integer; code text unique", "1|a", "2|b");
         addNote("id", "integer", "1");
 
+        office.setOrigins(false, "1>1", "2>7");
         migrateItems("id#3 bigint; code#2 text unique", "1|a", "7|b");
 
         assertShelves("id", "1|s1", "7|s2");
@@ -392,16 +269,17 @@ class KeyChangeTest extends KeyChangeTestBase {
         loadItems("id integer; name text", "1|a", "2|b", "3|same", "4|same");
         office.executeSql("ALTER TABLE item ADD CONSTRAINT known CHECK (name = 'a') NOT VALID");
 
+        office.setOrigins(true);
         migrateItems("id#3 bigint; name#2 text", "1|a", "2|b", "3|same", "4|same");
         office.deliverChanges("+item|5|e");
 
-        assertShelves("id", "1|s1", "2|s2", "3|null", "4|null");
+        assertShelves("id", "1|s1", "2|s2", "3|s3", "4|s4");
         assertThat(office.listExceptions()).containsExactly("PARKED item|5");
     }
 
     @ParameterizedTest
     @CsvSource({"false, integer", "true, integer", "false, integer unique", "true, integer unique"})
-    void returningRowReplacesItsPlaceholder(boolean isLarge, String previousKeyDefinition) throws SQLException {
+    void returningRowGetsItsKey(boolean isLarge, String previousKeyDefinition) throws SQLException {
         loadItems("id integer; name text", "1|a", "2|b");
         addNote("id", "integer", "1), (2");
         migrateItems("id " + previousKeyDefinition + "; name text; code text key");
@@ -417,26 +295,12 @@ class KeyChangeTest extends KeyChangeTestBase {
         assertThat(office.listExceptions()).isEmpty();
         assertThat(listSavedValues()).isEmpty();
         assertThat(office.queryRows("SELECT * FROM note")).containsExactlyInAnyOrder("1", "2");
-        assertThat(office.queryRows("SELECT 1 FROM _slicerelay_placeholder")).isEmpty();
+        office.retryExceptions();
+        assertHasPrimaryKey("code");
     }
 
     @Test
-    void uniqueKeyIdentifiesAReturningRowAfterTwoChangesOfKey() throws SQLException {
-        loadItems("id integer; code text unique", "1|a", "2|b");
-        addNote("id", "integer", "1), (2");
-        office.addRefusal("item", "UPDATE", "true");
-        migrateItems("code#2 text unique; serial#3 text key");
-
-        migrateItems("code#2 text unique; serial#3 text; number#4 integer key", "b|y|20");
-        office.deliverChanges("+item|c|z|30");
-        office.deliverChanges("+item|a|x|10");
-
-        assertShelves("code, number", "a|10|s1", "b|20|s2", "c|30|null");
-        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|10", "PARKED item|20");
-    }
-
-    @Test
-    void deletedPlaceholderSavesItsLatestLocalValues() throws SQLException {
+    void deletedRowWithoutAKeySavesItsLatestLocalValues() throws SQLException {
         loadItems("id integer", "1", "2");
         addNote("id", "integer", "1), (2");
         migrateItems("id integer unique; code text key");
@@ -448,21 +312,6 @@ class KeyChangeTest extends KeyChangeTestBase {
 
         assertShelves("code", "a|latest", "b|null");
         assertThat(listSavedValues()).isEmpty();
-    }
-
-    @Test
-    void placeholderGetsTheCopiedKeyWhenTheOriginalIsDropped() throws SQLException {
-        loadItems("id integer", "1", "2");
-        addNote("id", "integer", "1");
-        migrateItems("id integer unique; new_id bigint key", "2|2", "null|3");
-
-        migrateItems("new_id#2 bigint", "2", "3");
-
-        assertShelves("new_id", "1|s1", "2|s2", "3|null");
-        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
-        office.deliverChanges("+item|1");
-        assertThat(listSavedValues()).isEmpty();
-        assertNewRowIsRetainedByNote("50");
     }
 
     @Test
@@ -486,9 +335,12 @@ class KeyChangeTest extends KeyChangeTestBase {
         office.deliverChanges("-part|1", "-item|1");
 
         office.setSchema(TestSchemas.parseSchema("item: id#3 integer; code#2 text unique", PART));
+        office.setOrigins(false, "2>3", "3>4", "4>1");
         office.reconcileRows("item|3|b", "item|4|c", "item|1|d", "part|3|4", "part|4|1");
 
-        assertThat(listPartCodes()).containsExactly("1|a", "2|b", "3|c", "4|d");
+        // The office never learns the new key of item a, and its old one is now that of item d.
+        assertThat(listPartCodes()).containsExactly("1|null", "2|b", "3|c", "4|d");
+        assertThat(listSavedValues()).containsExactly("\"id\"|[\"1\"]|1");
         office.executeSql("DELETE FROM note");
         office.dropRefusal("part", "UPDATE");
         office.retryExceptions();
@@ -514,6 +366,7 @@ class KeyChangeTest extends KeyChangeTestBase {
         loadParts(hasOwnTables);
         office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
 
+        office.setOrigins(false, "1>2", "2>1", "3>9");
         for (String part : List.of("part: id integer; item_id integer", PART)) {
             office.setSchema(TestSchemas.parseSchema("item: id#3 integer; code#2 text unique", part));
             office.reconcileRows("item|2|a", "item|1|b", "item|9|c", "part|2|1", "part|3|9");
@@ -530,7 +383,9 @@ class KeyChangeTest extends KeyChangeTestBase {
         addNote("id", "integer", "2), (3");
         office.executeSql("CREATE VIEW invalid AS SELECT * FROM missing");
 
+        office.setOrigins(false, "1>1", "3>2");
         migrateItems("id#3 bigint; code#2 text unique", "1|a", "2|c");
+        office.setOrigins(false, "1>2", "2>3");
         migrateItems("id#4 bigint; code#2 text unique", "2|a", "3|c");
 
         assertShelves("code", "a|s1", "b|s2", "c|s3");

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 
 /** A table {@code item} with the local column {@code shelf}, whose key changes. */
 abstract class KeyChangeTestBase extends OfficeTestBase {
+    static final String UUID_PREFIX = "00000000-0000-0000-0000-00000000000";
+
     final void loadItems(String columns, String... rows) throws SQLException {
         migrateItems(columns, rows);
         office.executeSql("ALTER TABLE item ADD COLUMN shelf text", "UPDATE item SET shelf = 's' || id");
@@ -30,5 +32,14 @@ abstract class KeyChangeTestBase extends OfficeTestBase {
 
     final List<String> listSavedValues() throws SQLException {
         return office.queryRows("SELECT key_columns, row_key, value FROM _slicerelay_local_value");
+    }
+
+    final void assertHasPrimaryKey(String column) throws SQLException {
+        assertThat(
+                        office.queryRows(
+                                engine == TestOffice.Engine.SQLITE
+                                        ? "SELECT name FROM pragma_table_info('item') WHERE pk OR name GLOB '_slicerelay*'"
+                                        : "SELECT attname FROM pg_attribute LEFT JOIN pg_constraint ON conrelid = attrelid AND contype = 'p' WHERE attrelid = 'item'::regclass AND (attnum = ANY (conkey) OR attname ~ '^_slicerelay')"))
+                .containsExactly(column);
     }
 }

@@ -303,6 +303,7 @@ class OutdatedValueTest extends OfficeTestBase {
 
         office.setSchema(TestSchemas.parseSchema(
                 "slot: id timestamp without time zone; due timestamp without time zone unique", "item: id integer"));
+        office.setOrigins(true);
         office.reconcileRows("slot|2024-02-29 00:00:00|2024-02-29 00:00:00");
         office.deliverChanges("+item|1");
 

@@ -94,6 +94,8 @@ class RandomKeyMigrationTest {
         Set<Integer> previousItems = source.getVersions().keySet();
         Set<Integer> previousColumnIds = source.listKeyColumnIds();
         int previousKeyId = source.getKeyId();
+        List<Integer> previousKeys =
+                IntStream.range(0, ITEM_COUNT).mapToObj(source::getKeyValue).toList();
         int definitionChangeCount = random.nextInt(4);
         IntStream.range(0, definitionChangeCount).forEach(_ -> source.changeDefinition());
         source.changeRows(random.nextInt(5));
@@ -101,8 +103,11 @@ class RandomKeyMigrationTest {
             identifiedItems.retainAll(previousItems);
             identifiedItems.retainAll(source.getVersions().keySet());
             identifiedItems.retainAll(storedVersions.keySet());
-            if (!source.listKeyColumnIds().contains(previousKeyId) && !previousColumnIds.contains(source.getKeyId())) {
-                identifiedItems.clear();
+            boolean hasCommonKey =
+                    source.listKeyColumnIds().contains(previousKeyId) || previousColumnIds.contains(source.getKeyId());
+            // A relay that was rebuilt has no origins.
+            if (!hasCommonKey || random.nextBoolean()) {
+                setOrigins(previousKeys);
             }
         }
         if (definitionChangeCount > 0) {
@@ -119,6 +124,17 @@ class RandomKeyMigrationTest {
         previousRows.keySet().stream().filter(key -> !rows.containsKey(key)).forEach(key -> changes.add("-" + key));
         history.add("changes " + changes);
         office.deliverChanges(changes);
+    }
+
+    private void setOrigins(List<Integer> previousKeys) {
+        boolean isCopy =
+                IntStream.range(0, ITEM_COUNT).allMatch(item -> previousKeys.get(item) == source.getKeyValue(item));
+        List<String> origins = source.getVersions().keySet().stream()
+                .filter(_ -> !isCopy)
+                .map(item -> previousKeys.get(item) + ">" + source.getKeyValue(item))
+                .toList();
+        history.add("origins " + origins);
+        office.setOrigins(0, isCopy, origins);
     }
 
     private void deliverSchema() {
@@ -146,7 +162,7 @@ class RandomKeyMigrationTest {
         List<String> statements = new ArrayList<>();
         List<String> storedKeys = office.queryRows("SELECT version, " + key + " FROM item");
         storedVersions.forEach((item, version) -> {
-            // A row that was retained through a change of the key has a placeholder.
+            // A row that was retained through a change of the key has none.
             if (storedKeys.contains(version + "|" + source.getKeyValue(item))
                     && source.getVersions().containsKey(item)
                     && random.nextBoolean()) {
@@ -161,8 +177,8 @@ class RandomKeyMigrationTest {
             statements.add(
                     random.nextBoolean()
                             ? "INSERT INTO refused VALUES (" + version + ")"
-                            : "INSERT INTO note SELECT " + key + ", version % " + ITEM_COUNT
-                                    + " FROM item WHERE version = " + version);
+                            : "INSERT INTO note SELECT " + key + ", version % " + ITEM_COUNT + " FROM item WHERE " + key
+                                    + " IS NOT NULL AND version = " + version);
         }
         history.add(statements.toString());
         office.executeSql(statements.toArray(String[]::new));
@@ -195,12 +211,7 @@ class RandomKeyMigrationTest {
 
     private void checkNotes() throws SQLException {
         if (noteCount > 0) {
-            String parentColumn = office.queryRows(
-                            engine == Engine.SQLITE
-                                    ? "SELECT \"to\" FROM pragma_foreign_key_list('note')"
-                                    : "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid"
-                                            + " AND attnum = confkey[1] WHERE conrelid = 'note'::regclass AND convalidated")
-                    .getFirst();
+            String parentColumn = office.readParentColumn("note");
             assertThat(office.queryRows("SELECT 1 FROM note JOIN item ON item_key = " + parentColumn
                             + " AND item_index = version % " + ITEM_COUNT))
                     .as(describe("notes that reference their items by " + parentColumn))

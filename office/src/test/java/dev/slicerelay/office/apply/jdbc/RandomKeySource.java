@@ -72,7 +72,7 @@ final class RandomKeySource {
 
     void changeRows(int changeCount) {
         for (int change = 0; change < changeCount; change++) {
-            int item = random.nextInt(1, ITEM_COUNT);
+            int item = random.nextInt(ITEM_COUNT);
             if (random.nextInt(3) == 0) {
                 versions.remove(item);
             } else {
@@ -104,8 +104,7 @@ final class RandomKeySource {
     }
 
     /**
-     * The new column is a copy of the key, or exchanges two of its values, or shifts all. Item 0 never changes or leaves, and gets an
-     * unused value in each renumbering, because an office cannot detect one that affects only rows which it cannot identify.
+     * The new column is a copy of the key, or exchanges two of its values, or shifts all.
      */
     private void addKeyColumn() {
         if (keyColumns.size() == MAX_KEY_COLUMN_COUNT) {
@@ -119,9 +118,7 @@ final class RandomKeySource {
             values.replaceAll(value -> value + 2);
         }
         int id = ++lastColumnId;
-        if (choice > 0) {
-            values.set(0, id * 1000);
-        }
+
         keyColumns.add(new KeyColumn(id, "id" + id, random.nextBoolean() ? "integer" : "bigint", values));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -168,8 +169,8 @@ class SqliteOfficeTest {
                 Dialect dialect = backend.openWriter();
                 DatabaseWriter writer =
                         new DatabaseWriter(dialect, "A", "source", new DriftMonitor(), SizeThresholds.UNREACHABLE)) {
-            SqlSession.SqlAction delivery =
-                    () -> writer.applyDelivery(TestSchemas.SHOP, () -> new Position(7, 2, 0), chunks, 0);
+            SqlSession.SqlAction delivery = () ->
+                    writer.applyDelivery(TestSchemas.SHOP, () -> new Position(7, 2, 0), chunks, new DeliveredKeys(), 0);
             dialect.getSession().executeSql("PRAGMA max_page_count = 100");
 
             assertThatThrownBy(delivery::run).hasMessageContaining("disk is full");

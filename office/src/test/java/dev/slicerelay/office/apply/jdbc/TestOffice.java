@@ -1,10 +1,13 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.ExceptionEntry;
-import dev.slicerelay.model.KeyComparisons;
+import dev.slicerelay.model.KeyDeclaration;
+import dev.slicerelay.model.KeyFormat;
+import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -12,6 +15,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
@@ -28,6 +32,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -56,6 +62,7 @@ final class TestOffice implements AutoCloseable {
     private final String target;
     private SizeThresholds thresholds;
     private final Connection application;
+    private final List<Consumer<DeliveredKeys>> pendingOrigins = new ArrayList<>();
     private OfficeDatabase database;
     private long expectedRowCount;
     private Schema schema = TestSchemas.SHOP;
@@ -107,10 +114,44 @@ final class TestOffice implements AutoCloseable {
         schema = newSchema;
     }
 
-    /** Passes on the relay's comparison of two key columns of the table with id 1. */
-    void setKeyComparison(int previousColumnId, int columnId, boolean isCopy) {
-        database.setKeyComparisons(
-                new KeyComparisons(List.of(new KeyComparisons.Entry(1, previousColumnId, columnId, isCopy))));
+    /**
+     * Makes the next delivery state that table 0 had the key of the committed schema. An origin is {@code OLD>NEW}, with an empty
+     * {@code OLD} for a new row and {@code ?} for an unknown one.
+     */
+    void setOrigins(boolean isCopy, String... origins) {
+        setOrigins(0, isCopy, List.of(origins));
+    }
+
+    void setOrigins(int table, boolean isCopy, List<String> origins) {
+        pendingOrigins.add(keys -> {
+            KeyFormat previousFormat =
+                    KeyFormat.forTable(requireNonNull(database.getSchema()).getTable(table));
+            KeyFormat format = KeyFormat.forTable(schema.getTable(table));
+            keys.addOrigins(new Message.KeyOrigins(
+                    table,
+                    previousFormat.computeHash(),
+                    isCopy,
+                    origins.stream()
+                            .map(origin -> {
+                                String[] parts = origin.split(">", -1);
+                                byte[] key = parseKey(format, parts[1]);
+                                return switch (parts[0]) {
+                                    case "" -> KeyOrigin.forNewRow(key);
+                                    case "?" -> KeyOrigin.forUnknownRow(key);
+                                    default -> KeyOrigin.forKnownRow(key, parseKey(previousFormat, parts[0]));
+                                };
+                            })
+                            .toList()));
+        });
+    }
+
+    private static byte[] parseKey(KeyFormat format, String values) {
+        return requireNonNull(format.parseKey(Arrays.asList(values.split("\\|", -1))));
+    }
+
+    /** Makes the next delivery carry a declaration for table 0. */
+    void declareKey(KeyDeclaration.Match match, Integer... columns) {
+        pendingOrigins.add(keys -> keys.addDeclaration(0, new KeyDeclaration(match, List.of(columns))));
     }
 
     void restartOffice(SizeThresholds newThresholds) {
@@ -142,7 +183,12 @@ final class TestOffice implements AutoCloseable {
             beforeCommit.run();
             return new Position(7, from.horizon() + 1, 0);
         };
-        database.applyDelivery(schema, from, to, chunks, expectedRowCount);
+        try (DeliveredKeys keys = new DeliveredKeys()) {
+            pendingOrigins.forEach(addition -> addition.accept(keys));
+            pendingOrigins.clear();
+            database.setDeliveredKeys(keys);
+            database.applyDelivery(schema, from, to, chunks, expectedRowCount);
+        }
     }
 
     List<Message.Chunk> encodeChanges(List<String> changes) {
@@ -259,6 +305,16 @@ final class TestOffice implements AutoCloseable {
     void dropRefusal(String table, String event) throws SQLException {
         String name = "refuse_" + table + "_" + event;
         executeSql(engine == Engine.SQLITE ? "DROP TRIGGER " + name : "DROP FUNCTION " + name + " CASCADE");
+    }
+
+    /** Returns the column that the validated foreign key of {@code table} references. */
+    String readParentColumn(String table) throws SQLException {
+        return queryRows(
+                        engine == Engine.SQLITE
+                                ? "SELECT \"to\" FROM pragma_foreign_key_list('" + table + "')"
+                                : "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = confkey[1] WHERE conrelid = '"
+                                        + table + "'::regclass AND convalidated")
+                .getFirst();
     }
 
     /** Returns each row of a query as {@code value|...}. */

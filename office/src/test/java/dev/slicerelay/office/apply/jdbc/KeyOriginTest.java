@@ -1,0 +1,165 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.KeyDeclaration;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only the relay's origins, a common key or a declaration identify a row across a change of the key. */
+class KeyOriginTest extends KeyChangeTestBase {
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id#3 bigint", "id#3 text", "new_id#3 text"})
+    void identicalRowsFollowACopy(String key) throws SQLException {
+        loadItems("id integer; name text", "1|same", "2|same", "3|same");
+        office.deliverChanges("-item|3");
+
+        office.setOrigins(true);
+        migrateItems(key + "; name#2 text", "1|same", "2|same");
+        office.deliverChanges("+item|3|same");
+
+        assertShelves(key.replaceFirst("#.*", ""), "1|s1", "2|s2", "3|s3");
+        assertThat(listSavedValues()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COPY, 1|s1, 2|s2", "COLUMNS, 1|s2, 2|s1", "NONE, 1|null, 2|null"})
+    void officeWaitsForADeclarationIfNothingIdentifiesItsLocalData(
+            KeyDeclaration.Match match, String first, String second) throws SQLException {
+        loadItems("id integer; code text unique", "1|a", "2|b");
+        String columns = "id#3 bigint; code#2 text unique";
+
+        assertThatThrownBy(() -> migrateItems(columns, "1|b", "2|a"))
+                .hasMessageContaining("slicerelay declare key item --copy");
+        office.setOrigins(false, "?>1", "?>2");
+        assertThatThrownBy(() -> migrateItems(columns, "1|b", "2|a"))
+                .hasMessageContaining("slicerelay declare key item");
+        assertShelves("code", "a|s1", "b|s2");
+        office.declareKey(match, match == KeyDeclaration.Match.COLUMNS ? new Integer[] {1} : new Integer[0]);
+        migrateItems(columns, "1|b", "2|a");
+
+        assertShelves("id", first, second);
+        assertThat(listSavedValues()).hasSize(match == KeyDeclaration.Match.NONE ? 2 : 0);
+        assertHasPrimaryKey("id");
+    }
+
+    @Test
+    void unidentifiedRowsWithoutLocalDataNeedNoDeclaration() throws SQLException {
+        loadItems("id integer; name text", "1|a", "2|same", "3|same");
+        office.executeSql("UPDATE item SET shelf = NULL WHERE id > 1");
+
+        office.setOrigins(false, "1>7", "?>8", "?>9");
+        migrateItems("id#3 bigint; name#2 text", "7|a", "8|same", "9|same");
+
+        assertShelves("id", "7|s1", "8|null", "9|null");
+    }
+
+    @Test
+    void retainedRowShowsNoKeyAndPassesNothingToARowWithItsFormerKey() throws SQLException {
+        loadItems("id integer; code text", "1|a", "2|b");
+        addNote("id", "integer", "1");
+
+        office.setOrigins(false, "2>2");
+        migrateItems("id#3 bigint; code#2 text", "2|b");
+        office.restartOffice();
+        office.deliverChanges("+item|1|a");
+
+        assertShelves("id, code", "null|a|s1", "1|a|null", "2|b|s2");
+        assertThat(office.queryRows("SELECT shelf FROM item JOIN note ON item_key = id_retired"))
+                .containsExactly("s1");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|formerly 1");
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(1);
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        assertShelves("id", "1|null", "2|s2");
+        assertThat(office.getDatabase().getReport().rowCount()).isZero();
+        assertHasPrimaryKey("id");
+    }
+
+    @Test
+    void localChildFollowsAKeyThatGainsATimeOfDay() throws SQLException {
+        loadItems("id date; name text", "2024-02-28|a", "2024-02-29|b");
+        addNote("id", "date", "'2024-02-29'");
+
+        office.setOrigins(true);
+        migrateItems("id timestamp without time zone; name text", "2024-02-28 00:00:00|a");
+
+        assertShelves("name", "a|s2024-02-28", "b|s2024-02-29");
+        assertThat(office.queryRows("SELECT name FROM item JOIN note ON item_key = id"))
+                .containsExactly("b");
+        assertThat(office.readParentColumn("note")).isEqualTo("id");
+    }
+
+    @Test
+    void everyValueOfTheNewKeyMayBeInUse() throws SQLException {
+        loadItems("id integer", "1", "2", "3");
+        addNote("id", "integer", "1");
+
+        migrateItems("id integer; flag boolean key", "2|t", "3|f");
+
+        assertShelves("id", "1|s1", "2|s2", "3|s3");
+        assertThat(office.queryRows("SELECT id FROM item JOIN note ON item_key = id WHERE flag IS NULL"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void narrowerKeyRemovesTheRowsThatShareItsValue() throws SQLException {
+        loadItems("id integer key; revision integer key; name text", "1|1|old", "1|2|new", "2|1|b");
+        office.executeSql("UPDATE item SET shelf = name");
+
+        migrateItems("id integer; revision integer; name text", "1|2|new", "2|1|b");
+
+        assertShelves("id", "1|new", "2|b");
+        assertHasPrimaryKey("id");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bigint, 2, 1", "text, 2, 1", "numeric, 2, 3", "uuid, " + UUID_PREFIX + "1, " + UUID_PREFIX + "2"})
+    void localDataFollowsAKeyThatAChangeOfTypeRenumbers(String type, String firstKey, String secondKey)
+            throws SQLException {
+        loadItems("id integer; name text", "1|a", "2|b");
+        addNote("id", "integer", "1");
+
+        office.setOrigins(false, "1>" + firstKey, "2>" + secondKey);
+        migrateItems("id " + type + "; name text", firstKey + "|a", secondKey + "|b");
+
+        assertShelves("name", "a|s1", "b|s2");
+        assertThat(office.queryRows("SELECT name FROM item JOIN note ON item_key = " + office.readParentColumn("note")))
+                .containsExactly("a");
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COPY, a|s2, b|s1", "COLUMNS, a|s1, b|s2", "NONE, a|null, b|null"})
+    void unexplainedRewriteOfAKeyWaitsForADeclaration(KeyDeclaration.Match match, String first, String second)
+            throws SQLException {
+        loadItems("id integer; name text", "1|a", "2|b");
+
+        office.setOrigins(false, "?>1", "?>2");
+        assertThatThrownBy(() -> migrateItems("id bigint; name text", "2|a", "1|b"))
+                .hasMessageContaining("slicerelay declare key item");
+        office.setOrigins(false, "?>1", "?>2");
+        office.declareKey(match, match == KeyDeclaration.Match.COLUMNS ? new Integer[] {1} : new Integer[0]);
+        migrateItems("id bigint; name text", "2|a", "1|b");
+
+        assertShelves("name", first, second);
+    }
+
+    @Test
+    void retainedKeyIsNotRounded() throws SQLException {
+        loadItems("id numeric(10,2); name text", "7.25|a", "8.50|b");
+        addNote("id", "numeric(10,2)", "7.25");
+
+        office.setOrigins(false, "8.50>850");
+        migrateItems("id integer; name text", "850|b");
+
+        assertThat(office.queryRows("SELECT id, name FROM item")).containsExactlyInAnyOrder("null|a", "850|b");
+        assertThat(office.queryRows("SELECT name FROM item JOIN note ON item_key = id_retired"))
+                .containsExactly("a");
+    }
+}

@@ -1,0 +1,15 @@
+PRAGMA journal_mode = OFF;
+PRAGMA synchronous = OFF;
+PRAGMA cache_size = -65536;
+BEGIN;
+CREATE TABLE previous_row (previous_key BLOB, key BLOB, content INTEGER);
+CREATE TABLE next_row (previous_key BLOB, key BLOB, content INTEGER);
+-- The old images of the records that have one reading count -1, and the new ones +1. So the sum for a row is its last version.
+CREATE TABLE key_write (previous_key BLOB, key BLOB, count INTEGER);
+CREATE TABLE content_write (previous_key BLOB, key BLOB, content INTEGER, count INTEGER);
+-- Values that may have passed from one row to another.
+CREATE TABLE moved_previous_key (previous_key BLOB PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE moved_key (key BLOB PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE moved_content (content INTEGER PRIMARY KEY);
+CREATE TABLE candidate (previous_key BLOB, key BLOB);
+CREATE TABLE pair (previous_key BLOB PRIMARY KEY, key BLOB UNIQUE) WITHOUT ROWID;
