@@ -55,7 +55,7 @@ public final class OfficeDatabases {
     static OfficeDatabase open(
             String target, String officeId, String sourceId, boolean adopt, SizeThresholds thresholds) {
         SqliteBackend.requireSafeDriver();
-        Backend backend = createBackend(target);
+        Backend backend = createBackend(target, thresholds.minMergedRowCount() != NO_PAGE_MERGE);
         JdbcOfficeDatabase database = new JdbcOfficeDatabase(
                 backend,
                 officeId,
@@ -73,7 +73,7 @@ public final class OfficeDatabases {
         }
     }
 
-    private static Backend createBackend(String target) {
+    private static Backend createBackend(String target, boolean allowsMerges) {
         if (PostgresUrl.hasScheme(target)) {
             return new PostgresBackend(PostgresUrl.parse(target));
         }
@@ -81,7 +81,7 @@ public final class OfficeDatabases {
             throw new ConfigurationException(
                     "the office database must be the path of a SQLite file or a postgresql:// URL");
         }
-        return new SqliteBackend(Path.of(target));
+        return new SqliteBackend(Path.of(target), allowsMerges);
     }
 
     private static boolean isConnectionString(String target) {

@@ -23,8 +23,11 @@ import org.sqlite.SQLiteJDBCLoader;
 
 /** A SQLite file, and the lock that keeps a second office process from using it. */
 public final class SqliteBackend implements Backend {
-    /** A live delivery writes a page per row. This halves its bytes, and 1,024 would slow large deliveries by a third. */
-    private static final int PAGE_BYTES = 2048;
+    /** A live delivery writes a page for each row, and a page merge is almost as fast with small pages (journal/page-size.md). */
+    private static final int PAGE_BYTES = 1024;
+
+    /** The page size without page merges. SQL applies a large delivery a third faster with it. */
+    static final int SQL_PAGE_BYTES = 2048;
 
     /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
     static final int WRITER_CACHE_KIB = 1024;
@@ -36,13 +39,16 @@ public final class SqliteBackend implements Backend {
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
 
     private final Surrogates surrogates = new Surrogates();
+    private final int pageBytes;
     private final Path file;
     private final FileChannel lockChannel;
     private @Nullable FileIdentity writtenFile;
     private @Nullable SqliteDialect writer;
     private @Nullable WriterDescriptor writerDescriptor;
 
-    public SqliteBackend(Path path) {
+    /** {@code allowsMerges} tells whether large deliveries are page merges, where the platform supports those. */
+    public SqliteBackend(Path path, boolean allowsMerges) {
+        pageBytes = allowsMerges && PageAccess.isPlatformSupported() ? PAGE_BYTES : SQL_PAGE_BYTES;
         try {
             Path directory = requireNonNull(path.toAbsolutePath().getParent());
             if (Files.isDirectory(path)) {
@@ -104,7 +110,7 @@ public final class SqliteBackend implements Backend {
         writerDescriptor = new WriterDescriptor(file);
         SqlSession session = openSession(
                 "",
-                "PRAGMA page_size = " + PAGE_BYTES,
+                "PRAGMA page_size = " + pageBytes,
                 "PRAGMA journal_mode = WAL",
                 "PRAGMA synchronous = FULL",
                 "PRAGMA fullfsync = ON",

@@ -21,7 +21,7 @@ import org.sqlite.SQLiteErrorCode;
 
 /** The transactions of a SQLite connection, and the WAL of the one that writes. */
 final class SqliteTransactions extends Transactions {
-    /** Larger pages shorten a load, and enlarge the writes of each live delivery (journal/page-size.md). */
+    /** Larger pages shorten a load through SQL, and enlarge the writes of each live delivery (journal/page-size.md). */
     private static final int LARGE_SLICE_PAGE_BYTES = 4096;
 
     private static final long MIN_LARGE_SLICE_ROW_COUNT = 2_000_000;
@@ -188,7 +188,7 @@ final class SqliteTransactions extends Transactions {
     @Override
     public void prepareStorage(long rowCount) throws SQLException {
         if (rowCount < MIN_LARGE_SLICE_ROW_COUNT
-                || session.queryLong("PRAGMA page_size") >= LARGE_SLICE_PAGE_BYTES
+                || session.queryLong("PRAGMA page_size") != SqliteBackend.SQL_PAGE_BYTES
                 || hasLocalTables()) {
             return;
         }

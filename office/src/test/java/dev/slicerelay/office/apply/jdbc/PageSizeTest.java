@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A large first delivery enlarges the pages of a new SQLite file, unless that could affect an application. */
+/** Without page merges, a large first delivery enlarges the pages of a new SQLite file, unless that could affect an application. */
 class PageSizeTest {
     private static final long LARGE_ROW_COUNT = 12_000_000;
 
@@ -21,7 +23,7 @@ class PageSizeTest {
 
     @BeforeEach
     void openOffice(@TempDir Path directory) throws SQLException {
-        office = new TestOffice(TestOffice.Engine.SQLITE, directory);
+        office = new TestOffice(TestOffice.Engine.SQLITE, directory.resolve("office.db").toString(), OfficeDatabases.NO_PAGE_MERGE);
         office.setExpectedRowCount(LARGE_ROW_COUNT);
     }
 
@@ -38,6 +40,18 @@ class PageSizeTest {
         assertThat(office.getDatabase().getReport().auditRequested()).isFalse();
         office.restartOffice();
         assertLoadedWithPageSize(4096);
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void officeThatMergesKeepsSmallPages(@TempDir Path directory) throws SQLException {
+        office.close();
+        office = new TestOffice(TestOffice.Engine.SQLITE, directory);
+        office.setExpectedRowCount(LARGE_ROW_COUNT);
+
+        office.deliverChanges("+kind|1|Fruit|null");
+
+        assertLoadedWithPageSize(1024);
     }
 
     @Test

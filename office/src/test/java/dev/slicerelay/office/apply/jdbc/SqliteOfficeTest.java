@@ -165,7 +165,7 @@ class SqliteOfficeTest {
         office.getDatabase().close();
         List<Message.Chunk> chunks =
                 office.encodeChanges(List.of("~kind|1|Food|null", "+product|1|a|" + "x".repeat(1_000_000) + "|1"));
-        try (Backend backend = new SqliteBackend(Path.of(office.getTarget()));
+        try (Backend backend = new SqliteBackend(Path.of(office.getTarget()), true);
                 Dialect dialect = backend.openWriter();
                 DatabaseWriter writer =
                         new DatabaseWriter(dialect, "A", "source", new DriftMonitor(), SizeThresholds.UNREACHABLE)) {

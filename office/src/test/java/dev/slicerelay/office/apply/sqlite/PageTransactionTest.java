@@ -46,7 +46,7 @@ class PageTransactionTest {
     PageTransactionTest(@TempDir Path directory) throws SQLException {
         this.directory = directory;
         file = directory.resolve("office.db");
-        backend = new SqliteBackend(file);
+        backend = new SqliteBackend(file, false);
         writer = (SqliteDialect) backend.openWriter();
         application = SqliteSessions.openSession(
                 file.toString(),

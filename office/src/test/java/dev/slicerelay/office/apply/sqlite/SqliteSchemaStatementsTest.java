@@ -16,7 +16,7 @@ class SqliteSchemaStatementsTest {
     @Test
     void maintainsALocalIndexThatHasTheSchemaVersionOfARolledBackEdit(@TempDir Path directory) throws SQLException {
         Path file = directory.resolve("office.db");
-        try (SqliteBackend backend = new SqliteBackend(file);
+        try (SqliteBackend backend = new SqliteBackend(file, true);
                 Dialect writer = backend.openWriter();
                 SqlSession application = SqliteSessions.openSession(
                         file.toString(), "CREATE TABLE item (id INTEGER PRIMARY KEY, parent_id)")) {

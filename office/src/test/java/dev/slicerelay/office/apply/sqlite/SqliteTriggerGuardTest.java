@@ -35,7 +35,7 @@ class SqliteTriggerGuardTest {
             """)
     void guardAgainstReplaceScansNoTable(String table, String indexDefinition, @TempDir Path directory)
             throws SQLException {
-        try (SqliteBackend backend = new SqliteBackend(directory.resolve("office.db"));
+        try (SqliteBackend backend = new SqliteBackend(directory.resolve("office.db"), true);
                 Dialect writer = backend.openWriter()) {
             SqlSession session = writer.getSession();
             writer.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, false);
