@@ -25,6 +25,7 @@ final class ShadowAllocator {
     private final BitSet candidates = new BitSet();
     private final int lockBytePageNumber;
     private final int blockLength;
+    private final int longRunLength;
     private final int maxExtentLength;
     private final int maxFragmentCount;
     private final Extent leaves = new Extent();
@@ -52,7 +53,8 @@ final class ShadowAllocator {
         lockBytePageNumber = base.lockBytePageNumber;
         blockLength = Math.ceilDiv(BLOCK_BYTES, base.pageSize);
         maxExtentLength = MAX_EXTENT_BYTES / base.pageSize;
-        minRunLength = FreeList.MIN_RUN_BYTES / base.pageSize;
+        longRunLength = FreeList.MIN_RUN_BYTES / base.pageSize;
+        minRunLength = longRunLength;
         maxFragmentCount = base.pageCount / MAX_FRAGMENT_DIVISOR;
         int[] remainingHeadroom = {headroomCount};
         // A trunk that no reader sees in an earlier version lists the same leaves for all of them.
@@ -117,10 +119,16 @@ final class ShadowAllocator {
         tailStart = Math.max(tailStart, pageCount + 1L);
     }
 
-    /** Continues far after {@code pageCount}, because other connections have taken {@code collisionCount} returned pages. */
+    /** Continues further on in the free list, or far after {@code pageCount}, because other connections have taken {@code collisionCount} returned pages. */
     void increaseHeadroom(int pageCount, int collisionCount) {
         headroomCount = Math.clamp(2L * headroomCount + collisionCount, 0, MAX_HEADROOM_COUNT);
-        minRunLength = 0;
+        // SQLite takes the first pages of the list, which is ascending within the fragments and within the long runs.
+        candidates.stream()
+                .skip(headroomCount)
+                .findFirst()
+                .ifPresentOrElse(page -> candidates.clear(0, page), candidates::clear);
+        minRunLength = longRunLength;
+        searchStart = 0;
         leaves.end = leaves.next;
         interiorPages.end = interiorPages.next;
         tailStart = Math.max(tailStart, pageCount + 1L + headroomCount);

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,8 @@ import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Without page merges, a large first delivery enlarges the pages of a new SQLite file, unless that could affect an application. */
@@ -23,7 +23,8 @@ class PageSizeTest {
 
     @BeforeEach
     void openOffice(@TempDir Path directory) throws SQLException {
-        office = new TestOffice(TestOffice.Engine.SQLITE, directory.resolve("office.db").toString(), OfficeDatabases.NO_PAGE_MERGE);
+        office = new TestOffice(
+                TestOffice.Engine.SQLITE, directory.resolve("office.db").toString(), OfficeDatabases.NO_PAGE_MERGE);
         office.setExpectedRowCount(LARGE_ROW_COUNT);
     }
 

@@ -83,7 +83,9 @@ class ShadowMergeTest {
     void writesOnlyRootsAndTheFreeListToTheWal() throws Exception {
         loadProducts("x".repeat(500));
 
-        assertThat(countFramesOfUpdate()).isLessThan(12);
+        int pageSize = Integer.parseInt(office.queryRows("PRAGMA page_size").getFirst());
+
+        assertThat(countFramesOfUpdate() * pageSize).isLessThan(24 * 1024);
     }
 
     @Test
@@ -133,7 +135,7 @@ class ShadowMergeTest {
     void stopsGrowingTheFileOverRepeatedMoves() throws Exception {
         loadProducts("x".repeat(500), "ALTER TABLE product ADD shelf");
         List<Long> pageCounts = new ArrayList<>();
-        for (int move = 0; move < 30; move++) {
+        for (int move = 0; move < 100; move++) {
             deliverBeside(
                     listProducts(move % 2 == 0 ? '+' : '-', 1, "x".repeat(500)),
                     "UPDATE product SET shelf = " + move + " WHERE id % 200 = 0;" + SELL_MUCH,
@@ -141,7 +143,8 @@ class ShadowMergeTest {
             pageCounts.add(Long.parseLong(office.queryRows("PRAGMA page_count").getFirst()));
         }
 
-        assertThat(pageCounts.getLast()).isLessThanOrEqualTo(pageCounts.get(9) * 105 / 100);
+        // Free pages with a frame are unusable until the WAL restarts, so the size settles only after a whole WAL.
+        assertThat(pageCounts.getLast()).isLessThanOrEqualTo(pageCounts.get(39) * 105 / 100);
     }
 
     @ParameterizedTest
