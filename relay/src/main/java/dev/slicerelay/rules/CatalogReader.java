@@ -40,6 +40,9 @@ final class CatalogReader {
     /** The object ids of the relations to read, with all their partitions. */
     private final long[] relationIds;
 
+    /** The same without the partitions. */
+    private final long[] rootIds;
+
     private final ColumnUserTypes userTypes;
     private final Map<Long, Relation> relations = new LinkedHashMap<>();
     private final Map<Long, List<Collation>> collations;
@@ -58,16 +61,21 @@ final class CatalogReader {
                 .stream()
                 .mapToLong(Long::longValue)
                 .toArray();
-        queryResource("read-tables.sql", CatalogReader::readRelation)
+        queryResource("read-tables.sql", relationIds, CatalogReader::readRelation)
                 .forEach(relation -> relations.put(relation.id, relation));
+        rootIds = relations.values().stream()
+                .mapToLong(Relation::rootId)
+                .distinct()
+                .toArray();
         collations = queryGroups(
                 "read-collations.sql",
+                rootIds,
                 row -> new Collation(
                         row.getString("collname"),
                         row.getBoolean("collisdeterministic"),
                         row.getBoolean("byte_ordered")));
-        userTypes = new ColumnUserTypes(connection, relationIds);
-        columns = queryGroups("read-columns.sql", this::readColumn);
+        userTypes = new ColumnUserTypes(connection, rootIds);
+        columns = queryGroups("read-columns.sql", rootIds, this::readColumn);
     }
 
     /** Reads the relations of {@code scope}, and every table that they reference or inherit from. */
@@ -101,6 +109,7 @@ final class CatalogReader {
     private Map<Long, SourceTable> readTables() throws SQLException {
         Map<Long, List<Index>> indexes = queryGroups(
                 "read-indexes.sql",
+                rootIds,
                 row -> new Index(
                         Stream.of((Integer[]) row.getArray("column_ids").getArray())
                                 .distinct()
@@ -138,6 +147,7 @@ final class CatalogReader {
     private Map<Long, List<Derivation>> readDerivations() throws SQLException {
         Map<Long, List<Derivation>> byRelation = queryGroups(
                 "read-generated-columns.sql",
+                relationIds,
                 row -> new Derivation(row.getString("generated_name"), row.getString("input_name")));
         Map<Long, List<Derivation>> byRoot = new HashMap<>();
         relations.forEach((id, relation) -> byRoot.computeIfAbsent(relation.rootId, _ -> new ArrayList<>())
@@ -247,7 +257,7 @@ final class CatalogReader {
     /** Returns the distinct foreign keys of each table. */
     private Map<Long, List<Reference>> readReferences() throws SQLException {
         Map<List<?>, Reference> distinct = new LinkedHashMap<>();
-        queryResource("read-foreign-keys.sql", this::readReference).stream()
+        queryResource("read-foreign-keys.sql", relationIds, this::readReference).stream()
                 .flatMap(Optional::stream)
                 .forEach(key -> distinct.putIfAbsent(
                         List.of(key.childId(), key.childColumnIds(), key.parentId(), key.parentColumnIds()), key));
@@ -288,14 +298,14 @@ final class CatalogReader {
     }
 
     /** Groups the rows of a query by the object id in its first column. */
-    private <T> Map<Long, List<T>> queryGroups(String resource, RowMapper<T> mapper) throws SQLException {
-        return queryResource(resource, row -> Map.entry(row.getLong(1), mapper.mapRow(row))).stream()
+    private <T> Map<Long, List<T>> queryGroups(String resource, long[] ids, RowMapper<T> mapper) throws SQLException {
+        return queryResource(resource, ids, row -> Map.entry(row.getLong(1), mapper.mapRow(row))).stream()
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     }
 
-    private <T> List<T> queryResource(String resource, RowMapper<T> mapper) throws SQLException {
-        return Sql.queryRows(connection, Sql.getResource(CatalogReader.class, resource), mapper, (Object) relationIds);
+    private <T> List<T> queryResource(String resource, long[] ids, RowMapper<T> mapper) throws SQLException {
+        return Sql.queryRows(connection, Sql.getResource(CatalogReader.class, resource), mapper, (Object) ids);
     }
 
     private record Relation(

@@ -110,12 +110,14 @@ CREATE OR REPLACE VIEW slicerelay.capture_trigger AS
 
 -- A table and its partitions. Unlike pg_partition_tree, this reads the caller's snapshot and takes no lock.
 CREATE OR REPLACE FUNCTION slicerelay.list_relations(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2 AS $$
-    WITH RECURSIVE tree(id) AS (
-        SELECT root
-        UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id AND NOT inhdetachpending
-        WHERE (SELECT relispartition FROM pg_class WHERE oid = inhrelid)
+    -- If one parent has most partitions, the planner scans pg_inherits for each lookup, so a leaf must cause none.
+    WITH RECURSIVE tree(id, kind) AS (
+        SELECT root, (SELECT relkind FROM pg_class WHERE oid = root)
+        UNION ALL SELECT inhrelid, (SELECT relkind FROM pg_class WHERE oid = inhrelid)
+        FROM tree, LATERAL (SELECT inhrelid FROM pg_inherits WHERE inhparent = id AND NOT inhdetachpending OFFSET 0) child
+        WHERE kind = 'p'
     )
-    TABLE tree
+    SELECT id FROM tree
 $$;
 
 -- The types of a table's columns and, transitively, the types that those consist of.
