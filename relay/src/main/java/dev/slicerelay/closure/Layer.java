@@ -81,6 +81,8 @@ final class Layer extends GraphNode implements AutoCloseable {
         if (flow instanceof Flow.ToChildren toChildren) {
             toChildren.edge().addFlow(toChildren);
         } else if (flow instanceof Flow.ToParent toParent) {
+            // Each parent may have a set of its own.
+            setsByRow.disablePacking();
             toParent.edge().addFlow(toParent);
             toParent.childSets().flows.add(toParent);
             if (childSets.contains(toParent.childSets())) {

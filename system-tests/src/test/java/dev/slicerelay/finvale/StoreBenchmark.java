@@ -180,7 +180,7 @@ public final class StoreBenchmark {
                 printSizes(store);
             }
         }
-        long[] nanos = new long[3000];
+        long[] nanos = new long[Integer.getInteger("benchmark.liveBatches", 3000)];
         for (int index = 0; index < nanos.length; index++) {
             List<Consumer<SliceStore>> batch = changes.createBatch(PEAK_RATE / 100);
             long startNanos = System.nanoTime();

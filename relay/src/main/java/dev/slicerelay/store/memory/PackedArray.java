@@ -41,6 +41,7 @@ public final class PackedArray {
     private final IntArrayList expandedPages = new IntArrayList(0);
 
     private int firstExpandedIndex;
+    private boolean isPackingEnabled = true;
 
     PackedArray(PagedArray directory, PackedHeap heap) {
         this.directory = directory;
@@ -282,10 +283,12 @@ public final class PackedArray {
     private synchronized long expandPage(int page, long packed) {
         int[] values = new int[PAGE_LENGTH];
         decodePage(page, 0, PAGE_LENGTH, values, 0);
-        long expanded = writePlainPage(values) | AWAITS_PACKING;
+        long expanded = writePlainPage(values) | (isPackingEnabled ? AWAITS_PACKING : 0);
         VarHandle.releaseFence();
         directory.setLong(2L * page, expanded);
-        expandedPages.add(page);
+        if (isPackingEnabled) {
+            expandedPages.add(page);
+        }
         heap.recordExpansion(this, getBlock(packed), getUnitCount(packed));
         return expanded;
     }
@@ -296,6 +299,11 @@ public final class PackedArray {
         ByteBuffer chunk = heap.bytes.editChunk(PackedHeap.toOffset(block), PAGE_LENGTH * Integer.BYTES);
         chunk.asIntBuffer().put(PagedArray.toChunkOffset(chunk, PackedHeap.toOffset(block)) / Integer.BYTES, values);
         return ((long) block << 32) | PLAIN;
+    }
+
+    /** Leaves plain the pages that are expanded from now on. It suits values that change often and are unlike their neighbors. */
+    public void disablePacking() {
+        isPackingEnabled = false;
     }
 
     /** Allows concurrent writes below {@code length}. */
@@ -333,7 +341,7 @@ public final class PackedArray {
 
     /** Returns the number of expanded pages, without the latest few, which may well be written again. */
     int countPackablePages() {
-        return Math.max(0, expandedPages.size() - firstExpandedIndex - 2 - countReservedPages() / 512);
+        return Math.max(0, expandedPages.size() - firstExpandedIndex - 2 - countReservedPages() / 64);
     }
 
     int[] takeExpandedPages(int count) {

@@ -34,8 +34,8 @@ public final class LogCompactor implements AutoCloseable {
     private static final int MIN_SCANNED_BYTES = 256 << 10;
     private static final int MAX_SCANNED_BYTES = 128 << 20;
 
-    /** The garbage is measured again when this much more has accrued. */
-    private static final int CHECK_INTERVAL_BYTES = 16 << 10;
+    /** The garbage is measured again when this much more has accrued, or a thousandth of the live size. */
+    private static final int MIN_CHECK_INTERVAL_BYTES = 16 << 10;
 
     /** The writer waits for compaction when the excess garbage is above this and above half of the live size. */
     private static final long MIN_BLOCKING_BYTES = 256 << 20;
@@ -147,7 +147,7 @@ public final class LogCompactor implements AutoCloseable {
 
     /** Continues the begun segments, and begins the emptiest others while the garbage outside the begun ones is too much. */
     private void addScans(CompactionJob next) {
-        nextCheckBytes = log.getDiscardedBytes() + CHECK_INTERVAL_BYTES;
+        nextCheckBytes = log.getDiscardedBytes() + Math.max(MIN_CHECK_INTERVAL_BYTES, log.computeLiveBytes() / 1024);
         long excessBytes = computeExcessBytes();
         long budget = Math.clamp(excessBytes / 2, MIN_SCANNED_BYTES, MAX_SCANNED_BYTES);
         for (LogSegment segment : List.copyOf(scanOffsets.keySet())) {
