@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointExclusion implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointExclusion.class);
 
+    private static final int WRITE_LOCK_OFFSET = 120;
     private static final int CHECKPOINT_LOCK_OFFSET = 121;
     private static final int READ_LOCKS_OFFSET = 123;
     private static final int READ_MARKS_OFFSET = 100;
@@ -28,6 +29,7 @@ public final class CheckpointExclusion implements Closeable {
     private static final int ATTEMPTED_FRAME_COUNT_OFFSET = 128;
 
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
+    private static final Duration WRITE_LOCK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);
     /** A writer that is descheduled between the two copies may take this many intervals. */
     private static final int MAX_READ_COUNT = 200;
@@ -42,7 +44,7 @@ public final class CheckpointExclusion implements Closeable {
     private volatile boolean isHeld = true;
 
     /** Changes the database file or the wal-index. */
-    public interface FileAction {
+    interface FileAction {
         void run() throws IOException;
     }
 
@@ -88,9 +90,26 @@ public final class CheckpointExclusion implements Closeable {
         return new ConflictException("another program has left the wal-index in need of a recovery");
     }
 
-    public synchronized void runWhileHeld(FileAction action) throws IOException {
+    synchronized void runWhileHeld(FileAction action) throws IOException {
         requireHeld();
         action.run();
+    }
+
+    /** Like {@link #runWhileHeld}, under SQLite's write lock. No connection is involved, so each keeps its snapshot. */
+    void runWithWriteLock(FileAction action) throws IOException {
+        long deadlineNanos = System.nanoTime() + WRITE_LOCK_TIMEOUT.toNanos();
+        while (!walIndex.tryLockByte(WRITE_LOCK_OFFSET)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new ConflictException(
+                        "another program has held the write lock for " + WRITE_LOCK_TIMEOUT.toSeconds() + " s");
+            }
+            LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+        }
+        try {
+            runWhileHeld(action);
+        } finally {
+            walIndex.unlockByte(WRITE_LOCK_OFFSET);
+        }
     }
 
     /** Returns the header of the last commit. It needs no write lock. */
@@ -134,7 +153,7 @@ public final class CheckpointExclusion implements Closeable {
     }
 
     /** Makes {@code sqlite3_snapshot_open} refuse the snapshots before {@code frameCount}, as it does after a checkpoint. */
-    public void expireSnapshots(int frameCount) throws IOException {
+    void expireSnapshots(int frameCount) throws IOException {
         runWhileHeld(() -> {
             synchronized (buffer) {
                 walIndex.readBytes(ATTEMPTED_FRAME_COUNT_OFFSET, buffer, Integer.BYTES);

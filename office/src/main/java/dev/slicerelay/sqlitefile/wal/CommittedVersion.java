@@ -45,7 +45,7 @@ public final class CommittedVersion implements PageSource, Closeable {
         }
     }
 
-    /** The wal-index has a greater count than page 1 once {@link WalTransaction#includeFilePages} has not led to a commit. */
+    /** The wal-index has a greater count than page 1 while a {@link ShadowWriter} has appended pages, and after it was killed. */
     private void readPageCount() throws IOException {
         byte[] firstPage = new byte[pageSize];
         readPage(1, firstPage);
@@ -84,9 +84,9 @@ public final class CommittedVersion implements PageSource, Closeable {
         }
     }
 
-    /** Returns the pages that this version's commits have written after {@code frame}. */
-    public BitSet listWrittenPages(int frame) throws IOException {
-        return WalIndexReader.listPages(files.walIndex(), frame, header.getFrameCount());
+    /** Returns the pages that this version's commits have written after {@code frame}, except in {@code skippedFrames}. */
+    public BitSet listWrittenPages(int frame, BitSet skippedFrames) throws IOException {
+        return WalIndexReader.listPages(files.walIndex(), frame, header.getFrameCount(), skippedFrames);
     }
 
     @Override

@@ -1,8 +1,7 @@
 package dev.slicerelay.sqlitefile.wal;
 
 import dev.slicerelay.io.FileOperations;
-import dev.slicerelay.sqlitefile.ShadowFile;
-import java.io.Closeable;
+import dev.slicerelay.sqlitefile.ShadowEditor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -14,11 +13,9 @@ import java.util.Queue;
  * the merge computes, and the final sync has little to wait for. So has the sync of an application, since the bytes in flight are
  * bounded. Not thread-safe.
  */
-public final class DirectPageWriter implements ShadowFile, Closeable {
+public final class DirectPageWriter implements ShadowWriter {
     private static final int RUN_BYTES = 1024 * 1024;
     private static final long MAX_IN_FLIGHT_BYTES = 3L * 1024 * 1024;
-    /** Dropping a shorter range from the page cache is not worth a call. */
-    private static final int MIN_EVICTED_BYTES = 64 * 1024;
 
     private static final BufferPool BUFFERS = new BufferPool(RUN_BYTES);
 
@@ -72,9 +69,21 @@ public final class DirectPageWriter implements ShadowFile, Closeable {
         return new ReadAheadFile(source, pageSize, PrefetchingFile.MAX_READ_BYTES);
     }
 
-    /** Returns the size of the file before the first write. */
-    public int getInitialPageCount() {
-        return Math.clamp(Math.ceilDiv(initialLength, pageSize), 0, Integer.MAX_VALUE);
+    @Override
+    public ShadowEditor.Usage readUsage(CommittedVersion base) throws IOException {
+        exclusion.expireSnapshots(base.getFrameCount());
+        int oldestFrame = exclusion.findOldestSnapshot(base.getFrameCount(), true);
+        // An older snapshot has more pages than the base if a VACUUM lies between them.
+        long maxPageCount = oldestFrame < base.getFrameCount() ? Math.ceilDiv(initialLength, pageSize) : 0;
+        return new ShadowEditor.Usage(
+                base.listWrittenPages(0, getOwnFrames()),
+                base.listWrittenPages(oldestFrame, getOwnFrames()),
+                Math.clamp(maxPageCount, 0, Integer.MAX_VALUE));
+    }
+
+    @Override
+    public BitSet getOwnFrames() {
+        return new BitSet();
     }
 
     @Override
@@ -132,7 +141,7 @@ public final class DirectPageWriter implements ShadowFile, Closeable {
         }
     }
 
-    /** Makes all pages durable. */
+    @Override
     public void syncPages() throws IOException {
         flushRun(otherRun);
         flushRun(latestRun);
@@ -146,22 +155,15 @@ public final class DirectPageWriter implements ShadowFile, Closeable {
         }
     }
 
-    /** Returns the disk space of the appended pages. No commit may have been attempted that includes them. */
+    @Override
+    public void includePages(WalTransaction transaction) throws IOException {
+        exclusion.runWhileHeld(() -> transaction.includeFilePages(lastPageNumber));
+    }
+
+    @Override
     public void discardPages() throws IOException {
         if ((long) lastPageNumber * pageSize > initialLength && exclusion.isHeld()) {
             exclusion.runWhileHeld(() -> file.truncateFile(initialLength));
-        }
-    }
-
-    /** Drops {@code pages} from the page cache. */
-    public void evictPages(BitSet pages) {
-        for (int start = pages.nextSetBit(0); start >= 0; ) {
-            int end = pages.nextClearBit(start);
-            long length = (long) (end - start) * pageSize;
-            if (length >= MIN_EVICTED_BYTES) {
-                file.adviseRange((start - 1L) * pageSize, length, NativeFile.Advice.DONT_NEED);
-            }
-            start = pages.nextSetBit(end);
         }
     }
 

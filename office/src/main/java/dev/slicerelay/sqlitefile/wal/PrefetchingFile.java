@@ -20,6 +20,9 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
     private static final int DENSE_READ_COUNT = 8;
     private static final int MAX_AHEAD_COUNT = 4;
 
+    /** Dropping a shorter range from the page cache is not worth a call. */
+    private static final int MIN_EVICTED_BYTES = 64 * 1024;
+
     private final NativeFile file;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_READ_BYTES);
     private final BitSet requestedRegions = new BitSet();
@@ -46,6 +49,18 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
         int count = file.readBytes(offset, buffer, maxLength);
         buffer.get(0, target, targetIndex, count);
         return count;
+    }
+
+    /** Drops {@code pages} from the page cache. */
+    public void evictPages(BitSet pages, int pageSize) {
+        for (int start = pages.nextSetBit(0); start >= 0; ) {
+            int end = pages.nextClearBit(start);
+            long length = (long) (end - start) * pageSize;
+            if (length >= MIN_EVICTED_BYTES) {
+                file.adviseRange((start - 1L) * pageSize, length, NativeFile.Advice.DONT_NEED);
+            }
+            start = pages.nextSetBit(end);
+        }
     }
 
     private void recordRead(int region) {

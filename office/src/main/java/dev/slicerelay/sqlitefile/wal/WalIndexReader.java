@@ -31,14 +31,17 @@ final class WalIndexReader {
         }
     }
 
-    /** Returns the pages of the frames after {@code previousFrame} up to {@code lastFrame}. */
-    static BitSet listPages(RandomAccessFile walIndex, int previousFrame, int lastFrame) throws IOException {
+    /** Returns the pages of the frames after {@code previousFrame} up to {@code lastFrame}, other than {@code skippedFrames}. */
+    static BitSet listPages(RandomAccessFile walIndex, int previousFrame, int lastFrame, BitSet skippedFrames)
+            throws IOException {
         BitSet pages = new BitSet();
         readFrames(walIndex, previousFrame, lastFrame, (pageNumber, frame) -> {
             if (pageNumber < 1) {
                 throw new IOException("frame " + frame + " has page " + pageNumber + " in the wal-index");
             }
-            pages.set(pageNumber);
+            if (!skippedFrames.get(frame)) {
+                pages.set(pageNumber);
+            }
         });
         return pages;
     }

@@ -31,9 +31,13 @@ public final class WalSnapshot {
         return header.getPageSize();
     }
 
+    /** Some frames of the WAL with {@code salt}. */
+    public record Frames(long salt, BitSet numbers) {}
+
     /** Returns the pages that were written after {@code start}, or throws if the WAL may have lost some of them. */
-    public BitSet listWrittenPages(WalPosition start, boolean skipsFirstCommit) throws IOException {
-        FrameScan scan = new FrameScan(skipsFirstCommit);
+    public BitSet listWrittenPages(WalPosition start, boolean skipsFirstCommit, Frames skippedFrames)
+            throws IOException {
+        FrameScan scan = new FrameScan(skipsFirstCommit, skippedFrames);
         boolean isSameLog = start.salt() == position.salt();
         if (start.frameCount() > 0 && !isSameLog) {
             if ((int) (position.salt() >> Integer.SIZE) != (int) (start.salt() >> Integer.SIZE) + 1) {
@@ -66,9 +70,11 @@ public final class WalSnapshot {
 
     private final class FrameScan {
         final BitSet pages = new BitSet();
+        final Frames skippedFrames;
         boolean isSkipping;
 
-        FrameScan(boolean skipsFirstCommit) {
+        FrameScan(boolean skipsFirstCommit, Frames skippedFrames) {
+            this.skippedFrames = skippedFrames;
             isSkipping = skipsFirstCommit;
         }
 
@@ -76,6 +82,11 @@ public final class WalSnapshot {
         int scanFrames(long salt, int firstFrame, int lastFrame) throws IOException {
             int frame = firstFrame;
             for (; frame <= lastFrame; frame++) {
+                if (!isSkipping
+                        && salt == skippedFrames.salt()
+                        && skippedFrames.numbers().get(frame)) {
+                    continue;
+                }
                 ByteBuffer fields = readFrameHeader(frame);
                 if (fields.getLong(FrameWriter.SALT_OFFSET) != salt) {
                     break;

@@ -53,7 +53,7 @@ public final class WalTransaction implements PageTransaction, Closeable {
         header = WalIndexHeader.readHeader(files.walIndex());
         base = new CommittedVersion(files, databaseFile, header);
         pageSize = header.getPageSize();
-        lockBytePage = LOCK_BYTE_OFFSET / pageSize + 1;
+        lockBytePage = getLockBytePage(pageSize);
         frames = new FrameTable(requireNonNull(files.walPath().getParent()));
         initialFirstPage = new byte[pageSize];
         try {
@@ -66,20 +66,24 @@ public final class WalTransaction implements PageTransaction, Closeable {
         }
     }
 
+    static int getLockBytePage(int pageSize) {
+        return LOCK_BYTE_OFFSET / pageSize + 1;
+    }
+
     /** Returns the version that this transaction follows. It is closed with the transaction. */
     public CommittedVersion getBase() {
         return base;
     }
 
     /**
-     * Lets the commit include the durable pages of the database file up to {@code pageCount}, without frames. The caller must hold
+     * Lets the commit include the durable pages up to {@code pageCount} without writing them. The caller must hold
      * the checkpoint lock, and must not shorten the file afterwards.
      *
      * <p>A checkpoint truncates the file to the page count of the wal-index. If this process died before publishing its commit, a
      * later recovery would find the commit without those pages. So the count is raised first. SQLite still takes the size of the
      * database from page 1.
      */
-    public void includeFilePages(int pageCount) throws IOException {
+    void includeFilePages(int pageCount) throws IOException {
         requireOpen();
         filePageCount = pageCount;
         if (pageCount > header.getPageCount()) {

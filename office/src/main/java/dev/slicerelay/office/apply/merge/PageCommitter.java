@@ -13,7 +13,6 @@ import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,9 +105,8 @@ final class PageCommitter {
             throws IOException, SQLException {
         ShadowTransaction transaction = access.createShadowTransaction(pollWrites);
         try (Closer closer = new Closer(transaction::close)) {
-            Optional<String> reason = runUncommitted(transaction::tryBegin);
-            if (reason.isPresent()) {
-                LOG.info("A page merge writes through the WAL, under the write lock: {}", reason.get());
+            if (!runUncommitted(transaction::tryBegin)) {
+                LOG.info("A page merge holds the write lock, because another program is running a long checkpoint");
                 return null;
             }
             T result = runUncommitted(() -> writeShadowed(transaction, edit));

@@ -9,10 +9,16 @@ import dev.slicerelay.sqlitefile.ShadowEditor;
 import dev.slicerelay.sqlitefile.wal.CheckpointExclusion;
 import dev.slicerelay.sqlitefile.wal.CommittedVersion;
 import dev.slicerelay.sqlitefile.wal.DirectPageWriter;
+import dev.slicerelay.sqlitefile.wal.PrefetchingFile;
+import dev.slicerelay.sqlitefile.wal.ShadowWriter;
+import dev.slicerelay.sqlitefile.wal.StagedPageWriter;
+import dev.slicerelay.sqlitefile.wal.WalFiles;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
+import dev.slicerelay.sqlitefile.wal.WalSnapshot;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +34,7 @@ public final class ShadowTransaction implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowTransaction.class);
 
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMillis(SqliteSessions.BUSY_TIMEOUT_MILLIS);
-    private static final Duration READER_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration READER_TIMEOUT = Duration.ofMillis(500);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
     private static final int MAX_SNAPSHOT_ATTEMPT_COUNT = 1000;
 
@@ -42,7 +48,7 @@ public final class ShadowTransaction implements AutoCloseable {
     private final SqlSession.SqlAction pollWrites;
     private @Nullable CheckpointExclusion exclusion;
     private @Nullable CommittedVersion base;
-    private @Nullable DirectPageWriter pages;
+    private @Nullable ShadowWriter pages;
     private @Nullable ShadowEditor editor;
     private @Nullable SqlitePageTransaction commit;
     private boolean isCommitAttempted;
@@ -58,14 +64,11 @@ public final class ShadowTransaction implements AutoCloseable {
         this.pollWrites = pollWrites;
     }
 
-    /** Returns why the pages must be written through the WAL instead, if they must. */
-    public Optional<String> tryBegin() throws IOException, SQLException {
-        if (session.hasRows("SELECT 1 FROM sqlite_schema WHERE name IN ('_litestream_seq', '_litestream_lock')")) {
-            return Optional.of("Litestream ships the WAL");
-        }
+    /** Returns false if another connection's checkpoint does not end in time. */
+    public boolean tryBegin() throws IOException, SQLException {
         exclusion = log.writeLock().excludeCheckpoints(log.files().getNativeWalIndex(), CHECKPOINT_TIMEOUT);
         if (exclusion == null) {
-            return Optional.of("another program is running a long checkpoint");
+            return false;
         }
 
         // This commit makes all earlier ones durable, and keeps the WAL from restarting. It also overwrites any that a
@@ -74,40 +77,42 @@ public final class ShadowTransaction implements AutoCloseable {
         pollWrites.run();
         log.commitPrimingWrite();
         pollWrites.run();
-        return awaitReaders(exclusion)
-                ? Optional.empty()
-                : Optional.of("another program keeps a read transaction open, and may ship the WAL");
+        return true;
     }
 
-    /** A program that ships the WAL holds a read lock, so that the WAL does not restart. It would miss the pages in the file. */
-    private static boolean awaitReaders(CheckpointExclusion exclusion) throws IOException {
-        int frameCount = exclusion.readHeader().getFrameCount();
+    /** Returns why a program may be shipping the WAL. It would miss the pages that go straight into the database file. */
+    private Optional<String> findShippingEvidence(CheckpointExclusion held) throws IOException, SQLException {
+        if (session.hasRows("SELECT 1 FROM sqlite_schema WHERE name IN ('_litestream_seq', '_litestream_lock')")) {
+            return Optional.of("the database has the tables of Litestream");
+        }
+        // Such a program must hold a read lock, so that the WAL does not restart.
+        int frameCount = held.readHeader().getFrameCount();
         long deadlineNanos = System.nanoTime() + READER_TIMEOUT.toNanos();
-        while (exclusion.findOldestSnapshot(frameCount, false) < frameCount) {
+        while (held.findOldestSnapshot(frameCount, false) < frameCount) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                return false;
+                return Optional.of(
+                        "another process keeps a read transaction open, as a program that ships the WAL does");
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
-        return true;
+        return Optional.empty();
     }
 
     /** Other connections can allocate {@code headroomCount} pages before the editor has to move any of its own. */
     public ShadowEditor openEditor(int headroomCount) throws IOException, SQLException {
         CheckpointExclusion held = requireNonNull(exclusion);
-        log.files().getPrefetchingFile().forgetReads();
+        Optional<String> evidence = findShippingEvidence(held);
+        evidence.ifPresent(text -> LOG.info("A page merge writes through the WAL: {}", text));
+        WalFiles files = log.files().getWalFiles();
+        PrefetchingFile databaseFile = log.files().getPrefetchingFile();
+        databaseFile.forgetReads();
         CommittedVersion version = beginSnapshot();
         base = version;
-        pages = new DirectPageWriter(
-                log.files().getWalFiles(), log.files().getPrefetchingFile(), held, version.getPageSize());
-        held.expireSnapshots(version.getFrameCount());
-        int oldestFrame = held.findOldestSnapshot(version.getFrameCount(), true);
-        // An older snapshot has more pages than the base if a VACUUM lies between them.
-        ShadowEditor.Usage usage = new ShadowEditor.Usage(
-                version.listWrittenPages(0),
-                version.listWrittenPages(oldestFrame),
-                oldestFrame < version.getFrameCount() ? pages.getInitialPageCount() : 0);
-        editor = ShadowEditor.openEditor(version, usage, pages, headroomCount);
+        pages = evidence.isPresent()
+                ? new StagedPageWriter(files, databaseFile, held, version.getPageSize())
+                : new DirectPageWriter(files, databaseFile, held, version.getPageSize());
+        log.setStagedFrames(new WalSnapshot.Frames(held.readHeader().getSalt(), pages.getOwnFrames()));
+        editor = ShadowEditor.openEditor(version, pages.readUsage(version), pages, headroomCount);
         return editor;
     }
 
@@ -158,18 +163,23 @@ public final class ShadowTransaction implements AutoCloseable {
         }
     }
 
+    /** Returns the number of frames that other connections have committed since the base. */
     private int countNewFrames() throws IOException {
         requireValid();
-        return requireNonNull(exclusion).readHeader().getFrameCount()
-                - requireNonNull(base).getFrameCount();
+        int firstFrame = requireNonNull(base).getFrameCount() + 1;
+        int endFrame = requireNonNull(exclusion).readHeader().getFrameCount() + 1;
+        return endFrame
+                - firstFrame
+                - requireNonNull(pages).getOwnFrames().get(firstFrame, endFrame).cardinality();
     }
 
     private void rebaseEditor(CommittedVersion next, Rebaser rebaser) throws IOException, SQLException {
         try (CommittedVersion previous = requireNonNull(base)) {
             base = next;
-            if (next.getFrameCount() != previous.getFrameCount()) {
-                rebaser.rebaseChanges(
-                        requireNonNull(editor).compareVersion(next, next.listWrittenPages(previous.getFrameCount())));
+            BitSet writtenPages = next.listWrittenPages(
+                    previous.getFrameCount(), requireNonNull(pages).getOwnFrames());
+            if (!writtenPages.isEmpty() || commit == null) {
+                rebaser.rebaseChanges(requireNonNull(editor).compareVersion(next, writtenPages));
             }
         }
         requireValid();
@@ -184,36 +194,50 @@ public final class ShadowTransaction implements AutoCloseable {
 
     public void commitChanges() throws IOException {
         SqlitePageTransaction transaction = requireNonNull(commit);
-        int filePageCount = requireNonNull(pages).getLastPageNumber();
         isCommitAttempted = true;
-        requireNonNull(exclusion).runWhileHeld(() -> transaction.getPages().includeFilePages(filePageCount));
+        requireNonNull(pages).includePages(transaction.getPages());
         requireNonNull(editor).commitChanges(transaction);
     }
 
     /** Releases all locks, and discards the pages unless they are committed. If it throws, the connection must be replaced. */
     @Override
     public void close() throws SQLException {
-        try (DirectPageWriter writer = pages) {
-            releaseFiles();
+        try {
+            if (isCommitAttempted) {
+                // The end of the commit starts the next checkpoint.
+                closeFiles();
+            }
             if (commit == null) {
                 log.rollbackTransaction();
-                return;
+            } else {
+                commit.close();
             }
-            commit.close();
-            if (commit.getPages().getPublishedHeader() != null) {
-                requireNonNull(writer).evictPages(requireNonNull(editor).getReleasedPages());
-            }
+        } finally {
+            closeFiles();
+        }
+        if (commit != null && commit.getPages().getPublishedHeader() != null) {
+            evictReleasedPages(commit.getPageSize());
         }
     }
 
-    private void releaseFiles() {
+    private void closeFiles() {
         try (CheckpointExclusion _ = exclusion;
-                CommittedVersion _ = base) {
-            if (pages != null && !isCommitAttempted) {
-                pages.discardPages();
+                CommittedVersion _ = base;
+                ShadowWriter writer = pages) {
+            pages = null;
+            if (writer != null && !isCommitAttempted) {
+                writer.discardPages();
             }
         } catch (IOException e) {
             LOG.debug("Cannot free the disk space of a page transaction", e);
+        }
+    }
+
+    private void evictReleasedPages(int pageSize) {
+        try {
+            log.files().getPrefetchingFile().evictPages(requireNonNull(editor).getReleasedPages(), pageSize);
+        } catch (IOException | SQLException e) {
+            LOG.debug("Cannot drop the replaced pages from the page cache", e);
         }
     }
 }

@@ -111,9 +111,10 @@ final class SqliteWriteMonitor implements WriteMonitor, AutoCloseable {
         WalSnapshot snapshot = new WalSnapshot(dialect.getLog().files().getWalFiles(), header);
         // Searching for the end of a page merge would read all its frames from the disk.
         WalPosition mergeEnd = hasCommittedSinceMark ? dialect.getLog().findPageCommitEnd(start.position()) : null;
+        WalSnapshot.Frames stagedFrames = dialect.getLog().getStagedFrames();
         BitSet pages = mergeEnd == null
-                ? snapshot.listWrittenPages(start.position(), hasCommittedSinceMark)
-                : snapshot.listWrittenPages(mergeEnd, false);
+                ? snapshot.listWrittenPages(start.position(), hasCommittedSinceMark, stagedFrames)
+                : snapshot.listWrittenPages(mergeEnd, false, stagedFrames);
         if (!pages.isEmpty()) {
             PageOwnership.removeOwnedPages(snapshot::readPage, snapshot.getPageSize(), current.localRootPages(), pages);
         }

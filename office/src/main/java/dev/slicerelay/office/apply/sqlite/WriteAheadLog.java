@@ -3,8 +3,10 @@ package dev.slicerelay.office.apply.sqlite;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import dev.slicerelay.sqlitefile.wal.WalPosition;
+import dev.slicerelay.sqlitefile.wal.WalSnapshot;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ final class WriteAheadLog {
 
     private @Nullable WalPosition lastPageCommitStart;
     private @Nullable WalPosition lastPageCommitEnd;
+    private WalSnapshot.Frames stagedFrames = new WalSnapshot.Frames(0, new BitSet());
 
     private WriteAheadLog(SqlSession writer, DatabaseFiles files, WalCheckpointer checkpointer) {
         this.writer = writer;
@@ -105,6 +108,15 @@ final class WriteAheadLog {
     @Nullable
     WalPosition findPageCommitEnd(WalPosition start) {
         return start.equals(lastPageCommitStart) ? lastPageCommitEnd : null;
+    }
+
+    /** Returns the frames in which the last {@link ShadowTransaction} has written unused pages. */
+    WalSnapshot.Frames getStagedFrames() {
+        return stagedFrames;
+    }
+
+    void setStagedFrames(WalSnapshot.Frames frames) {
+        stagedFrames = frames;
     }
 
     void rollbackTransaction() throws SQLException {

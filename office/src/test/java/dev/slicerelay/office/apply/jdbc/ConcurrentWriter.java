@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.protocol.Message;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,9 +12,12 @@ import org.sqlite.SQLiteErrorCode;
 
 /**
  * Runs an application's statements within one delivery: the first batch when the rows have been merged, and another whenever the
- * merge has synced the database file. A batch is skipped if the office holds the write lock.
+ * merge has synced a file. A batch is skipped if the office holds the write lock.
  */
 final class ConcurrentWriter {
+    /** These make a merge start again, and change nothing. */
+    static final List<String> CONFLICTING_STATEMENTS = List.of("CREATE TABLE conflict (id)", "DROP TABLE conflict");
+
     private final TestOffice office;
     private final Queue<List<String>> batches;
     private final List<String> executedStatements = new ArrayList<>();
@@ -26,8 +28,7 @@ final class ConcurrentWriter {
         this.batches = new ArrayDeque<>(batches);
     }
 
-    static ConcurrentWriter deliverChunks(TestOffice office, List<Message.Chunk> chunks, List<List<String>> batches)
-            throws SQLException {
+    static ConcurrentWriter deliverChunks(TestOffice office, List<Message.Chunk> chunks, List<List<String>> batches) {
         return runBeside(
                 office,
                 batches,
@@ -37,47 +38,49 @@ final class ConcurrentWriter {
                 }));
     }
 
-    /** Runs a batch whenever {@code action} has synced the database file. */
-    static ConcurrentWriter runBeside(TestOffice office, List<List<String>> batches, Consumer<ConcurrentWriter> action)
-            throws SQLException {
+    /** Runs a batch whenever {@code action} has synced a file. */
+    static ConcurrentWriter runBeside(
+            TestOffice office, List<List<String>> batches, Consumer<ConcurrentWriter> action) {
         ConcurrentWriter writer = new ConcurrentWriter(office, batches);
-        office.executeSql("PRAGMA busy_timeout = 0");
-        Path file = Path.of(office.getTarget()).getFileName();
-        FileOperations.setSyncListener(path -> {
-            if (path.endsWith(file)) {
-                writer.runBatch();
-            }
-        });
+        FileOperations.setSyncListener(_ -> writer.runBatch());
         try {
             action.accept(writer);
         } finally {
             FileOperations.setSyncListener(_ -> {});
-            office.executeSql("PRAGMA busy_timeout = 5000");
         }
         return writer;
     }
 
     private void runBatch() {
+        if (!batches.isEmpty() && tryExecuteSql(office, batches.element())) {
+            executedStatements.addAll(batches.remove());
+        }
+    }
+
+    /** Returns false, and executes nothing, if the office holds the write lock. */
+    static boolean tryExecuteSql(TestOffice office, List<String> statements) {
         try {
-            if (!batches.isEmpty() && isWritable()) {
-                List<String> batch = batches.remove();
-                office.executeSql(batch.toArray(String[]::new));
-                executedStatements.addAll(batch);
+            boolean isWritable = isWritable(office);
+            if (isWritable) {
+                office.executeSql(statements.toArray(String[]::new));
             }
+            return isWritable;
         } catch (SQLException e) {
             throw new AssertionError(e);
         }
     }
 
-    private boolean isWritable() throws SQLException {
+    private static boolean isWritable(TestOffice office) throws SQLException {
         try {
-            office.executeSql("BEGIN IMMEDIATE", "ROLLBACK");
+            office.executeSql("PRAGMA busy_timeout = 0", "BEGIN IMMEDIATE", "ROLLBACK");
             return true;
         } catch (SQLException e) {
             if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
                 throw e;
             }
             return false;
+        } finally {
+            office.executeSql("PRAGMA busy_timeout = 5000");
         }
     }
 

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application reads, writes, checkpoints, vacuums and backs up the file while deliveries are merged. */
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
@@ -57,8 +59,10 @@ class PageMergeConcurrencyTest {
         }
     }
 
-    @Test
-    void sharesTheFileWithAnotherProcess() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "CREATE TABLE _litestream_lock (id INTEGER)"})
+    void sharesTheFileWithAnotherProcess(String statement) throws Exception {
+        office.executeSql(statement);
         try (ChildProcess child =
                 ChildProcess.startProcess(ChildProcess.createJavaCommand(Shell.class, file.toString()))) {
             runBesideMerges(statements -> child.requestReply(String.join(";", statements)), "backup to ");

@@ -36,16 +36,14 @@ class PageMergeDifferentialTest {
         return IntStream.range(0, Integer.getInteger("slicerelay.mergeSeeds", 16));
     }
 
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void mergeStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
-        compareOffices(seed, directory, Mode.DIRECT);
+    static IntStream listFewerSeeds() {
+        return listSeeds().limit(listSeeds().count() / 2);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void mergeThroughTheWalStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
-        compareOffices(seed, directory, Mode.WAL);
+    void mergeStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
+        compareOffices(seed, directory, Mode.DIRECT);
     }
 
     /** The reference runs the concurrent statements before the delivery. */
@@ -55,10 +53,31 @@ class PageMergeDifferentialTest {
         compareOffices(seed, directory, Mode.CONCURRENT);
     }
 
+    @ParameterizedTest
+    @MethodSource("listFewerSeeds")
+    void mergeThroughTheWalStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
+        compareOffices(seed, directory, Mode.STAGED);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFewerSeeds")
+    void mergeUnderTheWriteLockStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
+        compareOffices(seed, directory, Mode.LOCKED);
+    }
+
     private enum Mode {
         DIRECT,
-        WAL,
-        CONCURRENT
+        CONCURRENT,
+        STAGED,
+        LOCKED;
+
+        List<String> drawBatch(RandomLocalAdditions additions) {
+            return switch (this) {
+                case DIRECT -> List.of();
+                case CONCURRENT, STAGED -> additions.drawConcurrentStatements();
+                case LOCKED -> ConcurrentWriter.CONFLICTING_STATEMENTS;
+            };
+        }
     }
 
     private static void compareOffices(int seed, Path directory, Mode mode) throws SQLException {
@@ -66,7 +85,7 @@ class PageMergeDifferentialTest {
         RandomSlice slice = new RandomSlice(random);
         RandomLocalAdditions additions = new RandomLocalAdditions(random, slice);
         List<String> initialStatements = additions.listInitialStatements();
-        if (mode == Mode.WAL) {
+        if (mode == Mode.STAGED) {
             initialStatements.add("CREATE TABLE _litestream_lock (id INTEGER)");
         }
         long minArrivalOrderRowCount = seed % 4 < 2 ? Long.MAX_VALUE : 0;
@@ -88,15 +107,15 @@ class PageMergeDifferentialTest {
                     chunks.addAll(merged.encodeChanges(slice.changeRows(random.nextBoolean() ? 400 : 8)));
                 } while (!isRestricted && random.nextInt(4) == 0);
                 List<List<String>> batches = new ArrayList<>();
-                while (mode == Mode.CONCURRENT && batches.size() < 4) {
-                    batches.add(additions.drawConcurrentStatements());
+                while (batches.size() < 4) {
+                    batches.add(mode.drawBatch(additions));
                 }
                 ConcurrentWriter writer = ConcurrentWriter.deliverChunks(merged, chunks, batches);
                 reference.executeSql(writer.listExecutedStatements().toArray(String[]::new));
                 reference.deliverChunks(chunks);
 
                 if (!isRestricted) {
-                    assertMergedAtOnce(merged, writer, delivery);
+                    assertMerged(merged, writer, mode, delivery);
                 }
                 assertSameContent(merged, reference, delivery, isConverted);
 
@@ -123,9 +142,9 @@ class PageMergeDifferentialTest {
         }
     }
 
-    private static void assertMergedAtOnce(TestOffice merged, ConcurrentWriter writer, int delivery) {
+    private static void assertMerged(TestOffice merged, ConcurrentWriter writer, Mode mode, int delivery) {
         assertThat(merged.findMergeWarning()).as("delivery %d", delivery).isEmpty();
-        assertThat(writer.getAttemptCount()).as("delivery %d", delivery).isOne();
+        assertThat(writer.getAttemptCount()).as("delivery %d", delivery).isEqualTo(mode == Mode.LOCKED ? 3 : 1);
     }
 
     /** Gives only the tables of {@code merged} arrival order. */

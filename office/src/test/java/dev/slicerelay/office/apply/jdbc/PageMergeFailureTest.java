@@ -82,6 +82,20 @@ class PageMergeFailureTest {
         }
     }
 
+    @Test
+    void continuesAfterAKillBetweenTwoBatchesInTheWal() throws Exception {
+        try (SqlSession application =
+                SqliteSessions.openSession(file.toString(), "CREATE TABLE _litestream_lock (id INTEGER)")) {
+            haltAfterSync(WAL_NAME);
+            assertThat(application.queryLong("PRAGMA wal_checkpoint(TRUNCATE)")).isZero();
+            application.executeSql(SELL);
+            assertThat(readCheckedHorizon(application)).isOne();
+            try (TestOffice office = openOffice(file)) {
+                assertContinuesFrom(office, 1);
+            }
+        }
+    }
+
     /** The application takes the pages that the killed merge has written. */
     @ParameterizedTest
     @ValueSource(strings = {"office.db", WAL_NAME})

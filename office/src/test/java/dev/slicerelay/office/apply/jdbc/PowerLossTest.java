@@ -35,7 +35,12 @@ class PowerLossTest {
         SQL,
         DIRECT,
         BESIDE_LOCAL_WRITES,
-        WAL
+        STAGED_BESIDE_LOCAL_WRITES,
+        LOCKED;
+
+        boolean hasLocalWrites() {
+            return this == BESIDE_LOCAL_WRITES || this == STAGED_BESIDE_LOCAL_WRITES;
+        }
     }
 
     private record Image(Path directory, int acknowledgedHorizon, int acknowledgedSaleCount) {}
@@ -53,17 +58,17 @@ class PowerLossTest {
                 TestOffice office = new TestOffice(
                         TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString(), minMergedRowCount)) {
             Runnable localWrite = () -> {
-                if (mode == Mode.BESIDE_LOCAL_WRITES && acknowledgedHorizon > 0 && random.nextInt(4) > 0) {
+                if (mode.hasLocalWrites() && acknowledgedHorizon > 0 && random.nextInt(4) > 0) {
                     writeLocally(office);
+                } else if (mode == Mode.LOCKED) {
+                    ConcurrentWriter.tryExecuteSql(office, ConcurrentWriter.CONFLICTING_STATEMENTS);
                 }
             };
             FileOperations.setSyncListener(path -> {
                 recordSync(path);
-                if (path.endsWith(FILE_NAME)) {
-                    localWrite.run();
-                }
+                localWrite.run();
             });
-            if (mode == Mode.WAL) {
+            if (mode == Mode.STAGED_BESIDE_LOCAL_WRITES) {
                 office.executeSql("CREATE TABLE _litestream_lock (id INTEGER)");
             }
             for (int round = 0; round < 30; round++) {
@@ -72,7 +77,7 @@ class PowerLossTest {
                         .isEmpty();
                 acknowledgedHorizon++;
                 writeImage();
-                if (round == 0 && mode == Mode.BESIDE_LOCAL_WRITES) {
+                if (round == 0 && mode.hasLocalWrites()) {
                     office.executeSql("CREATE TABLE sale (receipt)", "ALTER TABLE product ADD sale_count");
                 } else if (round % 7 == 6) {
                     office.executeSql("PRAGMA wal_checkpoint");
@@ -90,16 +95,14 @@ class PowerLossTest {
 
     /** Commits a sale, frees the pages of the previous one, and counts it in the product that no delivery deletes. */
     private void writeLocally(TestOffice office) {
-        try {
-            office.executeSql(
-                    "BEGIN IMMEDIATE",
-                    "UPDATE sale SET receipt = NULL WHERE receipt NOT NULL",
-                    "INSERT INTO sale VALUES (zeroblob(" + random.nextInt(40_000) + "))",
-                    "UPDATE product SET sale_count = " + (acknowledgedSaleCount + 1) + " WHERE id = " + PERMANENT_ID,
-                    "COMMIT");
+        List<String> statements = List.of(
+                "BEGIN IMMEDIATE",
+                "UPDATE sale SET receipt = NULL WHERE receipt NOT NULL",
+                "INSERT INTO sale VALUES (zeroblob(" + random.nextInt(40_000) + "))",
+                "UPDATE product SET sale_count = " + (acknowledgedSaleCount + 1) + " WHERE id = " + PERMANENT_ID,
+                "COMMIT");
+        if (ConcurrentWriter.tryExecuteSql(office, statements)) {
             acknowledgedSaleCount++;
-        } catch (SQLException e) {
-            throw new AssertionError(e);
         }
     }
 

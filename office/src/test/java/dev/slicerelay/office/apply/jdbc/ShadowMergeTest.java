@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sqlite.SqliteSessions;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
 class ShadowMergeTest {
     private static final int ROW_COUNT = 2000;
+    private static final String LITESTREAM_TABLE = "CREATE TABLE _litestream_seq (id INTEGER PRIMARY KEY, seq INTEGER)";
     private static final String SELL_MUCH = "INSERT INTO sale VALUES (NULL, randomblob(300000))";
 
     private final Path file;
@@ -90,7 +92,7 @@ class ShadowMergeTest {
 
     @Test
     void writesEveryPageToTheWalBesideLitestream() throws Exception {
-        loadProducts("x".repeat(500), "CREATE TABLE _litestream_seq (id INTEGER PRIMARY KEY, seq INTEGER)");
+        loadProducts("x".repeat(500), LITESTREAM_TABLE);
 
         assertThat(countFramesOfUpdate()).isGreaterThan(500);
     }
@@ -105,6 +107,65 @@ class ShadowMergeTest {
             assertThat(countFramesOfUpdate()).isGreaterThan(500);
             assertThat(shipper.requestReply("SELECT max(name) FROM product")).startsWith("x");
         }
+    }
+
+    /** Such a program restores the last copy of the database file, and the frames since then. */
+    @Test
+    void givesAProgramThatShipsTheWalEveryPageWithoutBlockingWriters() throws Exception {
+        loadProducts("x".repeat(1500), LITESTREAM_TABLE, "PRAGMA wal_checkpoint(TRUNCATE)");
+        Path replica = file.resolveSibling("replica.db");
+        copyFile(file, replica);
+
+        int attemptCount = deliverBeside(
+                listProducts('+', 1, "y".repeat(1500)),
+                Collections.nCopies(6, SELL_MUCH).toArray(String[]::new));
+        copyFile(Path.of(file + "-wal"), Path.of(replica + "-wal"));
+
+        assertThat(attemptCount).isOne();
+        try (TestOffice restored = NumberedDeliveries.openOffice(replica)) {
+            assertThat(restored.queryRows("PRAGMA integrity_check")).containsExactly("ok");
+            assertThat(restored.queryRows("SELECT count(*), (SELECT count(*) > 3 FROM sale) FROM product"))
+                    .containsExactly("4000|1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", LITESTREAM_TABLE})
+    void doesNotTakeItsOwnPagesForLocalEdits(String statement) throws SQLException {
+        loadProducts("x", statement);
+        // A table from before the first delivery has requested an audit.
+        office.computeDifference(List.of());
+
+        deliverBeside(listProducts('+', 1, "y".repeat(1500)), SELL_MUCH, SELL_MUCH, SELL_MUCH);
+
+        assertThat(office.getDatabase().getReport().auditRequested()).isFalse();
+    }
+
+    @Test
+    void checkpointsNoPageThatAnAbandonedMergeHasAppendedToTheWal() throws Exception {
+        loadProducts("x", LITESTREAM_TABLE, "CREATE TRIGGER audit AFTER UPDATE ON product BEGIN SELECT 1; END");
+        office.executeSql("PRAGMA wal_checkpoint(TRUNCATE)");
+        long initialSize = Files.size(file);
+        List<String> changes = new ArrayList<>(listProducts('+', 1, "y".repeat(1500)));
+        changes.add("+product|2|c2|updated|null");
+
+        assertThatThrownBy(() -> office.deliverChunks(office.encodeChanges(changes), () -> {
+                    throw new IllegalStateException("the SQL transaction fails too");
+                }))
+                .hasMessageContaining("fails too");
+
+        assertThat(countWalFrames()).isGreaterThan(500);
+        office.executeSql("PRAGMA wal_checkpoint(TRUNCATE)");
+        assertThat(Files.size(file)).isEqualTo(initialSize);
+    }
+
+    private static void copyFile(Path source, Path target) throws IOException, InterruptedException {
+        runProgram("cp", source.toString(), target.toString());
+    }
+
+    /** Closing a file of the database in this process would release the process's locks on it. */
+    private static void runProgram(String... command) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     }
 
     private ChildProcess startShell() throws IOException {
@@ -315,13 +376,9 @@ class ShadowMergeTest {
                 .containsExactly("4000|1");
     }
 
-    /** Another process writes the byte, since closing the file here would release this one's locks. */
     private void tearHeaderAndSell() {
         try {
-            Process process = new ProcessBuilder(
-                            "dd", "if=/dev/zero", "of=" + file + "-shm", "bs=1", "seek=48", "count=4", "conv=notrunc")
-                    .start();
-            assertThat(process.waitFor()).isZero();
+            runProgram("dd", "if=/dev/zero", "of=" + file + "-shm", "bs=1", "seek=48", "count=4", "conv=notrunc");
             office.executeSql(SELL_MUCH);
         } catch (IOException | InterruptedException | SQLException e) {
             throw new AssertionError(e);

@@ -93,8 +93,7 @@ class TableConversionTest {
                 "CREATE VIRTUAL TABLE search USING fts5(name, content=item)",
                 "CREATE VIEW numbered AS SELECT rowid FROM item",
                 "CREATE INDEX item_length ON item (length(name))",
-                "ALTER TABLE item ADD COLUMN initial AS (substr(name, 1, 1))",
-                "CREATE TABLE _litestream_seq (id)"
+                "ALTER TABLE item ADD COLUMN initial AS (substr(name, 1, 1))"
             })
     void leavesATableThatALocalObjectNeedsInKeyOrder(String statement) throws SQLException {
         loadItems();
@@ -103,6 +102,17 @@ class TableConversionTest {
         convertTables();
 
         assertThat(hasArrivalOrder()).isFalse();
+    }
+
+    @Test
+    void convertsATableBesideAProgramThatShipsTheWal() throws SQLException {
+        loadItems();
+        office.executeSql("CREATE TABLE _litestream_seq (id)");
+
+        convertTables();
+
+        assertThat(hasArrivalOrder()).isTrue();
+        assertThat(office.queryRows("PRAGMA integrity_check")).containsExactly("ok");
     }
 
     @Test
