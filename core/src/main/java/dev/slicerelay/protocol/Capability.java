@@ -13,4 +13,7 @@ public enum Capability {
 
     /** The office uses {@link Message.KeyOrigins} and {@link Message.DeclaredKey}, and ignores {@link Message.ComparedKeys}. */
     KEY_ORIGINS,
+
+    /** The office echoes {@link Message.Ping}. */
+    PING,
 }

@@ -50,6 +50,7 @@ final class ConnectionFormats {
                     Heartbeat.class,
                     (m, output) -> output.writeFields(m.ready()),
                     input -> new Heartbeat(input.readBoolean())),
+            new MessageFormat<>(40, Message.Ping.class, (_, _) -> {}, _ -> new Message.Ping()),
             new MessageFormat<>(
                     15,
                     NewToken.class,

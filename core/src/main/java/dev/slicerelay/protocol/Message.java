@@ -270,6 +270,9 @@ public sealed interface Message {
         public static final int INTERVAL_MILLIS = 10_000;
     }
 
+    /** Sent by a relay to an office with {@link Capability#PING}, which echoes it at once. */
+    record Ping() implements Message {}
+
     /** Replaces the office's token. */
     record NewToken(String token) implements Message {}
 

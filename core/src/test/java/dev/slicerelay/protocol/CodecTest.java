@@ -167,6 +167,7 @@ class CodecTest {
                         generateSchema(random), random.nextLong(Long.MAX_VALUE), generateLong(random), Peer.LOCAL),
                 new Message.Rejection(Message.Rejection.Reason.FOREIGN_HISTORY, "detail"),
                 new Message.Heartbeat(random.nextBoolean()),
+                new Message.Ping(),
                 new Message.NewToken("token"));
     }
 

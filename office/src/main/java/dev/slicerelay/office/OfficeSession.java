@@ -247,6 +247,7 @@ public final class OfficeSession implements AutoCloseable {
     private void dispatchMessage(Message message) {
         switch (message) {
             case Message.Heartbeat _ -> {}
+            case Message.Ping ping -> requireWelcomed().link().send(ping);
             case Message.NewToken newToken
             when connection instanceof Connected connected -> storeToken(newToken, connected.link());
             case Message.Welcome welcome

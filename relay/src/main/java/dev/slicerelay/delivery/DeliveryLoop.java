@@ -154,6 +154,7 @@ final class DeliveryLoop {
 
     /** Starts the next delivery if one is due. */
     void poll() {
+        sender.getDelayProbe().sendPingIfDue();
         if (slice.getLedger().hasSuccessor() && !followSuccessor()) {
             return;
         }
@@ -216,6 +217,10 @@ final class DeliveryLoop {
 
     void onFreshnessCheck(Message.FreshnessCheck check) {
         freshnessChecks.addCheck(check, runtime.getNanos());
+    }
+
+    void onPing() {
+        sender.getDelayProbe().onAnswer();
     }
 
     void onWritable() {

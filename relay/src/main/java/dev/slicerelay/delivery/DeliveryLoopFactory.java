@@ -23,7 +23,7 @@ final class DeliveryLoopFactory {
             AuditBudget auditBudget,
             Readiness readiness) {
         services = new DeliveryServices(
-                runtime, options, observer, horizonWaiters, new TransferSchedulers(options.turnCount()), readiness);
+                runtime, options, observer, horizonWaiters, new TransferSchedulers(runtime, options), readiness);
         this.deliveryRate = deliveryRate;
         this.auditBudget = auditBudget;
         largeRowBudget = new LargeRowBudget(options.largeRowBytes());

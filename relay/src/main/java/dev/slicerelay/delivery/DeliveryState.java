@@ -20,7 +20,7 @@ sealed interface DeliveryState {
     /** The link's outbound buffer is full. */
     record AwaitingWritable(Transfer transfer) implements DeliveryState {}
 
-    /** The transfer is queued in the {@link TransferScheduler}. */
+    /** The transfer is queued in the {@link TransferScheduler} or the {@link UplinkPacer}. */
     record AwaitingTurn(Transfer transfer) implements DeliveryState {}
 
     /** The commit is sent. The transfer stays resumable, because the link may lose its last chunks. */

@@ -190,6 +190,8 @@ final class Session implements Link.Listener {
             when state instanceof Serving serving -> serving.loop().onComparisonPage(page);
             case Message.FreshnessCheck check
             when state instanceof Serving serving -> serving.loop().onFreshnessCheck(check);
+            case Message.Ping _
+            when state instanceof Serving serving -> serving.loop().onPing();
             case Message.ExceptionPage page -> {
                 link.setReading(++pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
                 executor.continueAfter(observer.storeExceptions(hello.officeId(), page), _ -> {

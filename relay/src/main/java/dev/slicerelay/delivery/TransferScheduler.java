@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class TransferScheduler {
     private final int turnCount;
     private final Set<Request> granted = new HashSet<>();
-    private final Queue<Request> waiting = new PriorityQueue<>(
-            Comparator.comparing((Request request) -> !request.isUrgent()).thenComparingLong(Request::deadlineNanos));
+    private final Queue<Request> waiting = new PriorityQueue<>(Request.ORDER);
 
     /** One transfer's request. {@code grantHandler} runs on any thread, and must not block. */
-    record Request(boolean isUrgent, long deadlineNanos, Runnable grantHandler) {}
+    record Request(boolean isUrgent, long deadlineNanos, Runnable grantHandler) {
+        static final Comparator<Request> ORDER = Comparator.comparing((Request request) -> !request.isUrgent())
+                .thenComparingLong(Request::deadlineNanos);
+    }
 
     TransferScheduler(int turnCount) {
         this.turnCount = turnCount;

@@ -35,6 +35,7 @@ final class TransferSender {
     private final DeliveryGate gate;
     private final RemovalLimiter limiter;
     private final Consumer<DeliveryWork> replacementHandler;
+    private final DelayProbe delayProbe;
     private final long connectionHorizon;
 
     /** When deliveries may start to omit unchanged values. */
@@ -67,9 +68,18 @@ final class TransferSender {
         this.replacementHandler = replacementHandler;
         runtime = services.runtime();
         link = office.link();
+        delayProbe = new DelayProbe(
+                office,
+                services.schedulers().pacer(),
+                runtime::getNanos,
+                () -> machine.isIdle() || machine.getState() instanceof AwaitingTurn);
         connectionHorizon = slice.getSchema().firstHorizon();
         lastCommitNanos = runtime.getNanos();
         omissionStartNanos = lastCommitNanos + (office.hello().report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
+    }
+
+    DelayProbe getDelayProbe() {
+        return delayProbe;
     }
 
     Message.@Nullable Commit getLastCommit() {
@@ -132,6 +142,7 @@ final class TransferSender {
                 || !position.equals(requireNonNull(lastCommit).to())) {
             throw new ProtocolViolationException("unexpected acknowledgement of horizon " + position.horizon());
         }
+        delayProbe.onAck();
         sentRowCount = 0;
         expectedRowCount = 0;
         return transfer;
@@ -154,9 +165,11 @@ final class TransferSender {
     private TransferThrottle createThrottle(Transfer transfer) {
         return new TransferThrottle(
                 services.schedulers().getScheduler(transfer.getPhase()),
+                services.schedulers().pacer(),
                 TransferThrottle.computeDeadline(runtime.getNanos(), transfer.countUpserts()),
-                () -> office.executor().execute(() -> encodeChunks(transfer)),
-                office.executor()::scheduleTask,
+                office.executor(),
+                () -> encodeChunks(transfer),
+                link::schedule,
                 services.options().turnBytes());
     }
 
@@ -240,6 +253,7 @@ final class TransferSender {
                 office.executor().scheduleTask(() -> continueTransfer(transfer), BUDGET_POLL_NANOS);
             } else if (next instanceof DeliveryWork.Sending sending) {
                 requireNonNull(throttle).onStepEncoded(transfer.getSentByteCount() - startByteCount);
+                delayProbe.onBulkData();
                 sending.messages().forEach(link::send);
                 transfer.releaseBudget();
                 continueTransfer(transfer);

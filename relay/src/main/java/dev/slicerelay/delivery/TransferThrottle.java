@@ -1,12 +1,13 @@
 package dev.slicerelay.delivery;
 
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which steps of one transfer on one connection need a turn of the {@link TransferScheduler}, and how long they hold
- * it. Owned by the link's thread.
+ * it. Every step then waits for the {@link UplinkPacer}. Owned by the link's thread.
  *
  * <p>A step spends <i>credit</i>, which accrues only while the link is not writable, at a rate that a slow link cannot exceed.
  *
@@ -34,23 +35,30 @@ final class TransferThrottle {
     private static final long DEADLINE_NANOS_PER_ROW = 20_000;
 
     private final TransferScheduler scheduler;
+    private final UplinkPacer pacer;
     private final long deadlineNanos;
+    private final Executor executor;
     private final Runnable grantHandler;
     private final ObjLongConsumer<Runnable> timer;
     private final long stepBytes;
 
     private long creditBytes;
     private TransferScheduler.@Nullable Request request;
+    private TransferScheduler.@Nullable Request pacerRequest;
     private long stepCount;
 
-    /** {@code timer} runs a task on the link's thread after a delay in nanoseconds. */
+    /** {@code executor} runs a task on the link's thread, and {@code timer} does so after a delay in nanoseconds. */
     TransferThrottle(
             TransferScheduler scheduler,
+            UplinkPacer pacer,
             long deadlineNanos,
+            Executor executor,
             Runnable grantHandler,
             ObjLongConsumer<Runnable> timer,
             int stepBytes) {
         this.scheduler = scheduler;
+        this.pacer = pacer;
+        this.executor = executor;
         this.deadlineNanos = deadlineNanos;
         this.grantHandler = grantHandler;
         this.timer = timer;
@@ -67,15 +75,30 @@ final class TransferThrottle {
     boolean tryStartStep() {
         if (stepCount++ == 0 || creditBytes >= SLOW_LINK_CREDIT_STEP_COUNT * stepBytes) {
             releaseTurn();
-            return true;
+            return tryPassPacer();
         }
         TransferScheduler.Request previous = request;
-        request = new TransferScheduler.Request(creditBytes > 0, deadlineNanos, grantHandler);
-        return scheduler.requestTurn(request, previous);
+        request = new TransferScheduler.Request(
+                creditBytes > 0, deadlineNanos, () -> executor.execute(this::onTurnGranted));
+        return scheduler.requestTurn(request, previous) && tryPassPacer();
+    }
+
+    private void onTurnGranted() {
+        if (tryPassPacer()) {
+            grantHandler.run();
+        }
+    }
+
+    private boolean tryPassPacer() {
+        pacerRequest =
+                new TransferScheduler.Request(creditBytes > 0, deadlineNanos, () -> executor.execute(grantHandler));
+        return pacer.requestStep(pacerRequest, timer);
     }
 
     /** Records the end of a step, whose chunks the link is about to write. */
     void onStepEncoded(long byteCount) {
+        pacerRequest = null;
+        pacer.recordStep(byteCount);
         // The overdraft is limited so that a link that was fast, or one large row, does not hide a slow link for long.
         creditBytes = Math.max(creditBytes - byteCount, -stepBytes);
         if (request == null) {
@@ -99,6 +122,10 @@ final class TransferThrottle {
 
     /** Releases the turn, or leaves the queue. */
     void releaseTurn() {
+        if (pacerRequest != null) {
+            pacer.cancelStep(pacerRequest);
+            pacerRequest = null;
+        }
         if (request != null) {
             scheduler.releaseTurn(request);
             request = null;

@@ -25,6 +25,7 @@ class TransferOrderTest {
     private final List<ModelTransfer> transfers = new ArrayList<>();
     private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
     private long nowNanos;
+    private final UplinkPacer pacer = new UplinkPacer(() -> nowNanos, STEP_BYTES);
 
     private record Timer(long dueNanos, Runnable task) {}
 
@@ -119,8 +120,10 @@ class TransferOrderTest {
             unsentBytes = byteCount;
             throttle = new TransferThrottle(
                     scheduler,
+                    pacer,
                     TransferThrottle.computeDeadline(nowNanos, upsertCount),
-                    () -> timers.add(new Timer(nowNanos, this::sendStep)),
+                    task -> timers.add(new Timer(nowNanos, task)),
+                    this::sendStep,
                     (task, delayNanos) -> timers.add(new Timer(nowNanos + delayNanos, task)),
                     STEP_BYTES);
         }

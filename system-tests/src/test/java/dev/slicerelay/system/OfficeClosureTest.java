@@ -177,7 +177,9 @@ class OfficeClosureTest {
             Message message;
             do {
                 message = socket.readMessage(TIMEOUT_MILLIS);
-            } while (message instanceof Message.Welcome || message instanceof Message.Heartbeat);
+            } while (message instanceof Message.Welcome
+                    || message instanceof Message.Heartbeat
+                    || message instanceof Message.Ping);
             return message;
         }
     }
