@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** One relay's rows of {@code office_state}, and which of them are due to be written. Not thread-safe. */
@@ -19,8 +20,13 @@ final class SessionTable {
     private static final String STORE_OFFICES = Sql.getResource(SessionTable.class, "store-offices.sql");
     private static final long MIN_PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Routine progress costs the source at most 100 row updates a second, whatever the number of offices. */
+    /** Routine progress costs the source 100 row updates a second, as long as that keeps it within the interval below. */
     private static final long PROGRESS_INTERVAL_PER_OFFICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long TARGET_PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** It never costs more than 1,000 a second. */
+    private static final long MIN_PROGRESS_INTERVAL_PER_OFFICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final String relay;
     private final ExceptionQueue exceptions;
@@ -87,11 +93,12 @@ final class SessionTable {
         long changeCount = operations.getState().changeCount();
         sessions.values().forEach(session -> session.updateIdlePosition(operations, changeCount != lastChangeCount));
         lastChangeCount = changeCount;
-        long connectedCount =
-                sessions.values().stream().filter(TrackedSession::isConnected).count();
-        long intervalNanos = Math.max(MIN_PROGRESS_INTERVAL_NANOS, connectedCount * PROGRESS_INTERVAL_PER_OFFICE_NANOS);
+        // The few offices that an operator is waiting for do not queue behind the many that are current.
+        long intervalNanos = computeIntervalNanos(TrackedSession::isConnected);
+        long behindIntervalNanos = computeIntervalNanos(session -> session.isConnected() && session.isBehind());
         List<TrackedSession> due = sessions.values().stream()
-                .filter(session -> session.isDue(awaitedHorizon, intervalNanos))
+                .filter(session ->
+                        session.isDue(awaitedHorizon, session.isBehind() ? behindIntervalNanos : intervalNanos))
                 .toList();
         if (due.isEmpty()) {
             return;
@@ -114,6 +121,24 @@ final class SessionTable {
                         .mapToLong(session -> clock.toMicros(session.getSeenNanos()))
                         .toArray());
         due.forEach(TrackedSession::markStored);
+    }
+
+    private long computeIntervalNanos(Predicate<TrackedSession> isCounted) {
+        return computeIntervalNanos(sessions.values().stream().filter(isCounted).count());
+    }
+
+    /** Returns how often the progress of each of {@code officeCount} offices is written. */
+    static long computeIntervalNanos(long officeCount) {
+        return Math.max(
+                Math.clamp(
+                        officeCount * PROGRESS_INTERVAL_PER_OFFICE_NANOS,
+                        MIN_PROGRESS_INTERVAL_NANOS,
+                        TARGET_PROGRESS_INTERVAL_NANOS),
+                officeCount * MIN_PROGRESS_INTERVAL_PER_OFFICE_NANOS);
+    }
+
+    int size() {
+        return sessions.size();
     }
 
     /** Returns the sessions that {@code observations} have opened or updated. */

@@ -36,6 +36,10 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private static final String POLL_SOURCE = Sql.getResource(StatePublisher.class, "poll-source.sql");
     private static final long POLL_INTERVAL_MILLIS = 200;
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
+
+    /** A poll visits every session, so a pause in proportion keeps this thread under a tenth of a processor. */
+    private static final int SESSIONS_PER_PAUSE_MILLI = 40;
+
     private static final long RETRY_INTERVAL_MILLIS = 1_000;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
     private static final int NETWORK_TIMEOUT_MILLIS = 10_000;
@@ -169,7 +173,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
             exceptions.discardLostLists(connection).forEach(id -> lostListNanos.put(id, System.nanoTime()));
             while (!closed) {
                 clock = publishChanges(connection, operations, clock, true);
-                Thread.sleep(MIN_POLL_INTERVAL_MILLIS);
+                long pauseMillis = exceptions.isEmpty() ? sessions.size() / SESSIONS_PER_PAUSE_MILLI : 0;
+                Thread.sleep(Math.max(MIN_POLL_INTERVAL_MILLIS, pauseMillis));
                 boolean _ = wakeup.tryAcquire(exceptions.isEmpty() ? POLL_INTERVAL_MILLIS : 0, TimeUnit.MILLISECONDS);
                 wakeup.drainPermits();
             }

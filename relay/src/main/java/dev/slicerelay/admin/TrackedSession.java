@@ -93,6 +93,10 @@ final class TrackedSession {
         return connected;
     }
 
+    boolean isBehind() {
+        return !report.upToDate() || report.phase() != SessionStatus.Phase.LIVE;
+    }
+
     boolean isInterrupted() {
         return interrupted;
     }

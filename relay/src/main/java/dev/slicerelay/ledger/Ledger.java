@@ -11,8 +11,8 @@ import dev.slicerelay.ledger.compare.DigestMaintainer;
 import dev.slicerelay.ledger.compare.SharedScan;
 import dev.slicerelay.ledger.compare.SliceHasher;
 import dev.slicerelay.ledger.log.MembershipLog;
-import dev.slicerelay.ledger.log.MembershipRecorder;
 import dev.slicerelay.ledger.log.OfficeHistory;
+import dev.slicerelay.ledger.log.RecordingQueue;
 import dev.slicerelay.ledger.plan.LivePlanner;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.PlanBuilder;
@@ -59,8 +59,6 @@ import org.jspecify.annotations.Nullable;
  * write lock from a batch's first write until {@code appendBatch} returns. Any thread may call the other methods.
  */
 public final class Ledger {
-    private static final int MAX_UNRECORDED_BATCH_COUNT = 2000;
-
     /** The most row groups that a small catch-up reads from the log. */
     private static final long SMALL_CATCH_UP_GROUP_COUNT = 64;
 
@@ -72,6 +70,7 @@ public final class Ledger {
     private final BatchWindow window;
     private final MembershipLog log;
     private final KeyLog keyLog;
+    private final RecordingQueue recordingQueue;
     private final Schema schema;
     private final RowImages images;
     private final SharedRowStore sharedRows;
@@ -85,11 +84,6 @@ public final class Ledger {
     private final long lastConversionHorizon;
 
     private volatile boolean hasSuccessor;
-
-    /** Completes when the log has the entries of every published batch. A failure is permanent. */
-    private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
-
-    private int unrecordedBatchCount;
 
     /** Empty until a comparison needs it, and again after {@link LedgerOptions#windowRetention}. */
     private final AtomicReference<Optional<SharedScan>> sharedScan = new AtomicReference<>(Optional.empty());
@@ -117,6 +111,7 @@ public final class Ledger {
                 position,
                 new MembershipLog.Options(options.logRetention(), options.segmentBytes(), options.random()));
         keyLog = new KeyLog(directory.resolve("keys"), storeId, position);
+        recordingQueue = new RecordingQueue(log, slices, options.fileExecutor(), options.getWindowBytes());
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
         digests = new DigestMaintainer(slices, schema, tableIndexes, window, readLock, options, () -> hasSuccessor);
@@ -135,7 +130,7 @@ public final class Ledger {
         window = predecessor.window;
         log = predecessor.log;
         keyLog = predecessor.keyLog;
-        recorded = predecessor.recorded;
+        recordingQueue = predecessor.recordingQueue;
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
         digests = new DigestMaintainer(slices, schema, tableIndexes, window, readLock, options, () -> hasSuccessor);
@@ -176,24 +171,12 @@ public final class Ledger {
 
     /** Waits until the log has the entries of every published batch. */
     public void awaitLog() {
-        recorded.join();
+        recordingQueue.awaitBatches();
     }
 
     /** Adds a committed batch. {@code onPublished} runs as soon as live deliveries can read it. */
     public void appendBatch(Position position, ChangeSet changes, Runnable onPublished) {
-        if (recorded.isDone() || ++unrecordedBatchCount > MAX_UNRECORDED_BATCH_COUNT) {
-            recorded.join();
-            unrecordedBatchCount = 0;
-        }
-        // Recording reads the old version of each row that moves, so it would delay the next batch.
-        BatchWindow.Pin pin = requireNonNull(window.pinHorizon(getHead().horizon()));
-        recorded = recorded.thenRunAsync(
-                () -> {
-                    try (pin) {
-                        MembershipRecorder.recordBatch(log, slices, position, changes);
-                    }
-                },
-                options.fileExecutor());
+        recordingQueue.addBatch(position, changes, window.pinHead()::close);
         window.appendBatch(position, changes, options.nanoClock().getAsLong());
         onPublished.run();
     }
@@ -215,10 +198,7 @@ public final class Ledger {
      * @param checkpointHorizon the horizon of the last complete checkpoint, from which the log can still be opened too
      */
     public CompletableFuture<Void> flushLog(long checkpointHorizon) {
-        CompletableFuture<Runnable> sealed =
-                recorded.thenApplyAsync(_ -> log.prepareFlush(checkpointHorizon), options.fileExecutor());
-        recorded = sealed.thenRun(() -> {});
-        return sealed.thenAcceptAsync(Runnable::run, options.fileExecutor());
+        return recordingQueue.flushLog(checkpointHorizon);
     }
 
     public Position getHead() {

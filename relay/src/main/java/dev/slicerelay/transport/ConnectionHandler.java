@@ -139,7 +139,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         link.sendAndFlush(new Message.Heartbeat(sessions.hasBeenReady(Duration.ofMillis(probe.minReadyMillis()))
                 && sessions.getAcceptedMicros() >= probe.minAcceptedMicros()));
         if (link.isWritable()) {
-            pending.restartTimeout(channel);
+            pending.recordProbe(channel);
         } else {
             // The client sends probes without reading the answers.
             link.close();

@@ -1,30 +1,44 @@
 package dev.slicerelay.transport;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.slicerelay.protocol.Message;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Bounds the number and the idle time of connections that are not authenticated yet. Thread-safe. */
+/**
+ * Bounds the number and the idle time of connections that are not authenticated yet. Every office keeps one to each relay that it
+ * does not use, for probes. Those have their own limit, so that they neither evict handshakes nor are evicted. Thread-safe.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel needs no follow-up.
 final class PendingConnections {
+    private static final int CONNECTION_HEAP_BYTES = 16 << 10;
+
     private final int maxCount;
+    private final int maxProbeCount;
     private final Duration timeout;
 
     /** The timeout task of each connection, oldest first: channel ids rise in the order of accept. Guarded by this. */
     private final TreeMap<Channel, Future<?>> timeouts = new TreeMap<>();
 
-    PendingConnections(int maxCount, Duration timeout) {
+    /** As {@link #timeouts}, for the connections that have sent a probe. */
+    private final Map<Channel, Future<?>> probeTimeouts = new HashMap<>();
+
+    PendingConnections(int maxCount, int maxProbeCount, Duration timeout) {
+        this.maxProbeCount = maxProbeCount;
         this.maxCount = maxCount;
         this.timeout = timeout;
     }
 
     /** Adds a new connection. At the limit the oldest is closed, so idle connections cannot exclude new offices. */
     synchronized void addConnection(Channel channel) {
-        startTimeout(channel);
+        timeouts.put(channel, startTimeout(channel));
         channel.closeFuture().addListener(_ -> removeConnection(channel));
         if (timeouts.size() > maxCount) {
             Channel oldest = timeouts.sequencedKeySet().getFirst();
@@ -33,18 +47,27 @@ final class PendingConnections {
         }
     }
 
-    /** Restarts the timeout of a connection that is still pending. */
-    synchronized void restartTimeout(Channel channel) {
-        if (timeouts.containsKey(channel)) {
+    /** Restarts the timeout of a connection that is still pending. Beyond the limit of probes, it counts as a handshake. */
+    synchronized void recordProbe(Channel channel) {
+        if (timeouts.containsKey(channel) || probeTimeouts.containsKey(channel)) {
             removeConnection(channel);
-            startTimeout(channel);
+            (probeTimeouts.size() < maxProbeCount ? probeTimeouts : timeouts).put(channel, startTimeout(channel));
         }
     }
 
-    private void startTimeout(Channel channel) {
-        timeouts.put(
-                channel,
-                channel.eventLoop().schedule(() -> expireConnection(channel), timeout.toNanos(), TimeUnit.NANOSECONDS));
+    /** Returns the limit of probes that leaves half of the file descriptors and three quarters of the heap to other uses. */
+    static int computeMaxProbeCount() {
+        long descriptorCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+        return Math.clamp(
+                Math.min(descriptorCount / 2, Runtime.getRuntime().maxMemory() / 4 / CONNECTION_HEAP_BYTES),
+                0,
+                Integer.MAX_VALUE);
+    }
+
+    private Future<?> startTimeout(Channel channel) {
+        return channel.eventLoop().schedule(() -> expireConnection(channel), timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void expireConnection(Channel channel) {
@@ -62,7 +85,7 @@ final class PendingConnections {
     }
 
     synchronized void removeConnection(Channel channel) {
-        Future<?> task = timeouts.remove(channel);
+        Future<?> task = probeTimeouts.containsKey(channel) ? probeTimeouts.remove(channel) : timeouts.remove(channel);
         if (task != null) {
             task.cancel(false);
         }

@@ -108,7 +108,8 @@ public final class RelayServer implements AutoCloseable {
             SessionAcceptor sessions,
             AdminHandler admin,
             Path spillDirectory) {
-        PendingConnections pending = new PendingConnections(MAX_PENDING_CONNECTIONS, AUTHENTICATION_TIMEOUT);
+        PendingConnections pending = new PendingConnections(
+                MAX_PENDING_CONNECTIONS, PendingConnections.computeMaxProbeCount(), AUTHENTICATION_TIMEOUT);
         return new RelayServer(address, authenticator, sessions, admin, pending, spillDirectory);
     }
 

@@ -18,6 +18,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -32,7 +33,7 @@ class MalformedInputTest {
     private static final byte[] PARTIAL_CLIENT_HELLO = {22, 3, 1, 2, 0, 1};
 
     @AutoClose
-    private final ServerFixture relay = new ServerFixture(new PendingConnections(8, Duration.ofSeconds(5)));
+    private final ServerFixture relay = new ServerFixture(new PendingConnections(8, 12, Duration.ofSeconds(5)));
 
     private final Token token = relay.createToken("1");
     private final FrameSocket otherOffice = relay.openSession(relay.createToken("2"));
@@ -129,6 +130,28 @@ class MalformedInputTest {
         }
         assertClosed(oldest);
         assertSessionOpen(relay.openSession(token));
+    }
+
+    @Test
+    void keepsProbeConnectionsWhileIdleConnectionsExceedLimit() throws IOException, SQLException {
+        List<FrameSocket> probes = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            probes.add(relay.openTlsConnection(relay.security.readSettings().getFingerprint()));
+            assertProbeAnswered(probes.getLast());
+        }
+        Socket oldest = relay.openTcpConnection();
+        for (int index = 0; index < 20; index++) {
+            relay.openTcpConnection();
+        }
+        assertClosed(oldest);
+        for (FrameSocket probe : probes) {
+            assertProbeAnswered(probe);
+        }
+    }
+
+    private static void assertProbeAnswered(FrameSocket socket) throws IOException {
+        socket.writeMessage(new Message.Probe(0));
+        assertThat(socket.readMessage(ServerFixture.TIMEOUT_MILLIS)).isInstanceOf(Message.Heartbeat.class);
     }
 
     /** Reads to the end of the stream, which at most a TLS alert may precede. */

@@ -64,7 +64,7 @@ final class ServerFixture implements AutoCloseable {
     private final List<Closeable> clients = new ArrayList<>();
 
     ServerFixture() throws SQLException {
-        this(new PendingConnections(1_000, Duration.ofMinutes(1)));
+        this(new PendingConnections(1_000, 1_000, Duration.ofMinutes(1)));
     }
 
     ServerFixture(PendingConnections pending) throws SQLException {

@@ -105,6 +105,35 @@ public final class MembershipLog {
         position = next;
     }
 
+    /** Discards all entries, so that the log starts at {@code next}. The batch that ends there is not recorded. */
+    void restartAt(Position next) {
+        List<Path> files;
+        synchronized (this) {
+            files = Stream.concat(segments.stream(), flushedCopies.stream())
+                    .map(MembershipSegment::file)
+                    .toList();
+            segments.clear();
+            flushedCopies.clear();
+            position = next;
+            startOpenSegment(0);
+        }
+        try {
+            for (Path file : files) {
+                Files.deleteIfExists(file);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot delete a segment of the log in {}: {}", directory, e.toString());
+        }
+    }
+
+    private void startOpenSegment(long previousId) {
+        openBuffer = new SegmentBuffer();
+        openGaps.clear();
+        openAfterHorizon = position.horizon();
+        openAfterMicros = position.createdMicros();
+        lastSegmentId = previousId;
+    }
+
     /** Returns the buffer for the batch's next entries. If the open segment is full, it is written first. */
     SegmentBuffer prepareBuffer() {
         if (getOpenBuffer().getByteCount() >= options.segmentBytes()) {
@@ -213,11 +242,7 @@ public final class MembershipLog {
         }
         unwrittenBuffers.put(id, buffer);
         segments.addLast(segment);
-        openBuffer = new SegmentBuffer();
-        openGaps.clear();
-        openAfterHorizon = position.horizon();
-        openAfterMicros = position.createdMicros();
-        lastSegmentId = id;
+        startOpenSegment(id);
         return () -> {
             writeSegment(segment, buffer, expiredFiles);
             unwrittenBuffers.remove(id);

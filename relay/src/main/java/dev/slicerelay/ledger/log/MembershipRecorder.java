@@ -7,14 +7,14 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Turns a batch into entries of the membership log. Inserts are not logged, because a row's creation horizon implies them.
@@ -28,7 +28,7 @@ public final class MembershipRecorder {
     private static final int MAX_ROW_COUNT = (1 << 16) - ChangeSet.BLOCK_SIZE;
 
     private static final int MAX_SPLIT_ROW_COUNT = 256;
-    private static final long MAX_MASK_BITS = 1 << 27;
+    private static final long MAX_MASK_WORDS = 1 << 21;
     private static final int MAX_KEY_BYTES = 2 << 20;
     private static final byte[] NO_KEY = {};
 
@@ -38,7 +38,11 @@ public final class MembershipRecorder {
     private final ChangeSet changes;
 
     private final List<LoggedRows.MovedRow> rows = new ArrayList<>();
-    private final Int2ObjectOpenHashMap<long[]> masksBySlot = new Int2ObjectOpenHashMap<>();
+
+    /** Each mask is sparse: the index of each non-zero word, followed by that word. */
+    private final Int2ObjectOpenHashMap<LongArrayList> masksBySlot = new Int2ObjectOpenHashMap<>();
+
+    private long maskWordCount;
     private int table = Slices.NOT_FOUND;
     private int tableId;
     private long keyBytes;
@@ -53,10 +57,9 @@ public final class MembershipRecorder {
     /** Appends the batch that ends at {@code position}. Its old row versions must be readable. */
     public static void recordBatch(MembershipLog log, Slices slices, Position position, ChangeSet changes) {
         log.beginBatch(position);
-        BitSet toggledOffices = new BitSet();
-        Arrays.stream(changes.getToggledSlots()).forEach(toggledOffices::set);
+        RoaringBitmap toggledOffices = RoaringBitmap.bitmapOf(changes.getToggledSlots());
         if (!toggledOffices.isEmpty()) {
-            appendRows(log, position.horizon(), LoggedRows.OFFICE_TOGGLED, List.of(), toggledOffices);
+            appendRows(log, position.horizon(), LoggedRows.OFFICE_TOGGLED, List.of(), new OfficeSet(toggledOffices));
         }
         MembershipRecorder recorder = new MembershipRecorder(log, slices, changes);
         for (int block = 0; block < changes.getBlockCount(); block++) {
@@ -93,9 +96,7 @@ public final class MembershipRecorder {
             addedEntries |= 1L << bit;
         }
         extendMasks(block, addedEntries);
-        if (rows.size() > MAX_ROW_COUNT
-                || keyBytes > MAX_KEY_BYTES
-                || (long) rows.size() * masksBySlot.size() > MAX_MASK_BITS) {
+        if (rows.size() > MAX_ROW_COUNT || keyBytes > MAX_KEY_BYTES || maskWordCount > MAX_MASK_WORDS) {
             flushGroup(horizon);
         }
     }
@@ -115,21 +116,41 @@ public final class MembershipRecorder {
         int word = firstRank / Long.SIZE;
         changes.scanMoves(block, entries, (slot, blockMask) -> {
             long bits = Long.compress(blockMask, entries);
-            long[] mask = masksBySlot.getOrDefault(slot, LongArrays.EMPTY_ARRAY);
-            if (mask.length < word + 2) {
-                mask = LongArrays.grow(mask, word + 2);
-                masksBySlot.put(slot, mask);
-            }
-            mask[word] |= bits << firstRank;
-            mask[word + 1] |= firstRank % Long.SIZE == 0 ? 0 : bits >>> -firstRank;
+            LongArrayList mask = masksBySlot.computeIfAbsent(slot, _ -> new LongArrayList(2));
+            addWord(mask, word, bits << firstRank);
+            addWord(mask, word + 1, bits >>> 1 >>> ~firstRank);
         });
     }
 
+    /** {@code wordIndex} is at most one less than the index of the mask's last word. */
+    private void addWord(LongArrayList mask, int wordIndex, long bits) {
+        if (bits == 0) {
+            return;
+        }
+        int end = !mask.isEmpty() && mask.getLong(mask.size() - 2) > wordIndex ? mask.size() - 2 : mask.size();
+        if (end > 0 && mask.getLong(end - 2) == wordIndex) {
+            mask.set(end - 1, mask.getLong(end - 1) | bits);
+        } else {
+            mask.add(end, wordIndex);
+            mask.add(end + 1, bits);
+            maskWordCount++;
+        }
+    }
+
+    private static int[] listRanks(LongArrayList mask) {
+        IntArrayList ranks = new IntArrayList();
+        for (int index = 0; index < mask.size(); index += 2) {
+            for (long bits = mask.getLong(index + 1); bits != 0; bits &= bits - 1) {
+                ranks.add((int) mask.getLong(index) * Long.SIZE + Long.numberOfTrailingZeros(bits));
+            }
+        }
+        return ranks.toIntArray();
+    }
+
     private void flushGroup(long horizon) {
-        Map<BitSet, BitSet> officesByMask = new LinkedHashMap<>();
-        masksBySlot.forEach((slot, mask) -> officesByMask
-                .computeIfAbsent(BitSet.valueOf(mask), _ -> new BitSet())
-                .set(slot));
+        Map<LongArrayList, RoaringBitmap> officesByMask = new LinkedHashMap<>();
+        masksBySlot.forEach((slot, mask) ->
+                officesByMask.computeIfAbsent(mask, _ -> new RoaringBitmap()).add(slot));
         if (rows.size() > MAX_SPLIT_ROW_COUNT) {
             appendSelections(horizon, officesByMask);
         } else {
@@ -137,35 +158,38 @@ public final class MembershipRecorder {
         }
         rows.clear();
         masksBySlot.clear();
+        maskWordCount = 0;
         keyBytes = 0;
     }
 
-    private void appendSelections(long horizon, Map<BitSet, BitSet> officesByMask) {
+    private void appendSelections(long horizon, Map<LongArrayList, RoaringBitmap> officesByMask) {
         SegmentBuffer buffer = log.prepareBuffer();
         LoggedRows logged = LoggedRows.encodeRows(tableId, rows).mapValues(buffer::storeValue);
         officesByMask.forEach((mask, offices) -> {
-            LogValue selection = mask.cardinality() == rows.size()
+            int[] ranks = listRanks(mask);
+            LogValue selection = ranks.length == rows.size()
                     ? null
-                    : buffer.storeValue(new LogValue.Inline(IntSetCodec.encodeSet(BitSetUtil.bitmapOf(mask))));
-            buffer.appendEntry(offices, new LogEntry(horizon, mask.cardinality(), logged, selection));
+                    : buffer.storeValue(new LogValue.Inline(IntSetCodec.encodeSet(ranks)));
+            buffer.appendEntry(new OfficeSet(offices), new LogEntry(horizon, ranks.length, logged, selection));
         });
     }
 
-    private void appendSplitRows(long horizon, Map<BitSet, BitSet> officesByMask) {
-        BitSet[] officesByRank = new BitSet[rows.size()];
-        Arrays.setAll(officesByRank, _ -> new BitSet());
-        officesByMask.forEach((mask, offices) -> mask.stream().forEach(rank -> officesByRank[rank].or(offices)));
-        Map<BitSet, List<LoggedRows.MovedRow>> rowsByOffices = new LinkedHashMap<>();
+    private void appendSplitRows(long horizon, Map<LongArrayList, RoaringBitmap> officesByMask) {
+        RoaringBitmap[] officesByRank = new RoaringBitmap[rows.size()];
+        Arrays.setAll(officesByRank, _ -> new RoaringBitmap());
+        officesByMask.forEach(
+                (mask, offices) -> Arrays.stream(listRanks(mask)).forEach(rank -> officesByRank[rank].or(offices)));
+        Map<OfficeSet, List<LoggedRows.MovedRow>> rowsByOffices = new LinkedHashMap<>();
         for (int rank = 0; rank < officesByRank.length; rank++) {
             rowsByOffices
-                    .computeIfAbsent(officesByRank[rank], _ -> new ArrayList<>())
+                    .computeIfAbsent(new OfficeSet(officesByRank[rank]), _ -> new ArrayList<>())
                     .add(rows.get(rank));
         }
         rowsByOffices.forEach((offices, officeRows) -> appendRows(log, horizon, tableId, officeRows, offices));
     }
 
     private static void appendRows(
-            MembershipLog log, long horizon, int tableId, List<LoggedRows.MovedRow> rows, BitSet offices) {
+            MembershipLog log, long horizon, int tableId, List<LoggedRows.MovedRow> rows, OfficeSet offices) {
         SegmentBuffer buffer = log.prepareBuffer();
         buffer.appendEntry(
                 offices,

@@ -8,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -54,13 +53,13 @@ record MembershipSegment(
                 ChecksummedBlocks.appendBlock(channel, block, block.length);
             }
             List<PartitionList> partitionLists = new ArrayList<>();
-            for (Map.Entry<BitSet, ByteWriter> partition :
+            for (Map.Entry<OfficeSet, ByteWriter> partition :
                     buffer.getPartitions().entrySet()) {
                 long offset = appendBlock(channel, partition.getValue());
-                while (partitionLists.size() < partition.getKey().length()) {
+                while (partitionLists.size() <= partition.getKey().slots().last()) {
                     partitionLists.add(new PartitionList());
                 }
-                partition.getKey().stream()
+                partition.getKey().slots().stream()
                         .forEach(slot -> partitionLists
                                 .get(slot)
                                 .addLocation(offset, partition.getValue().size()));

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.io.ChecksummedBlocks;
 import dev.slicerelay.model.ByteWriter;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,7 +27,7 @@ final class SegmentBuffer {
     /** The blocks by their offset in the file. */
     private final NavigableMap<Long, byte[]> blocks = new TreeMap<>();
 
-    private final Map<BitSet, ByteWriter> partitions = new LinkedHashMap<>();
+    private final Map<OfficeSet, ByteWriter> partitions = new LinkedHashMap<>();
     private long blockBytes;
     private long partitionBytes;
 
@@ -60,15 +59,16 @@ final class SegmentBuffer {
         return value;
     }
 
-    /** Appends an entry whose values come from {@link #storeValue}. The caller must not modify {@code offices} afterwards. */
-    synchronized void appendEntry(BitSet offices, LogEntry entry) {
+    /** Appends an entry whose values come from {@link #storeValue}. */
+    synchronized void appendEntry(OfficeSet offices, LogEntry entry) {
         ByteWriter partition = partitions.computeIfAbsent(offices, _ -> new ByteWriter());
         int oldSize = partition.size();
         entry.writeTo(partition);
         partitionBytes += (long) partition.size() - oldSize;
         if (oldSize == 0) {
-            partitionBytes +=
-                    LOCATION_BYTES * offices.cardinality() + offices.size() / Byte.SIZE + PARTITION_OVERHEAD_BYTES;
+            partitionBytes += LOCATION_BYTES * offices.slots().getCardinality()
+                    + offices.slots().getSizeInBytes()
+                    + PARTITION_OVERHEAD_BYTES;
         }
     }
 
@@ -77,7 +77,7 @@ final class SegmentBuffer {
         ByteWriter entries = new ByteWriter();
         synchronized (this) {
             partitions.forEach((offices, partition) -> {
-                if (offices.get(slot)) {
+                if (offices.slots().contains(slot)) {
                     entries.writeRaw(partition.getArray(), 0, partition.size());
                 }
             });
@@ -95,7 +95,7 @@ final class SegmentBuffer {
     }
 
     /** Returns the entries by set of offices. No thread may append any more. */
-    Map<BitSet, ByteWriter> getPartitions() {
+    Map<OfficeSet, ByteWriter> getPartitions() {
         return partitions;
     }
 }

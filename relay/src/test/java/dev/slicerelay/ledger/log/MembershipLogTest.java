@@ -28,7 +28,8 @@ class MembershipLogTest {
         for (long horizon = 2; horizon <= 20; horizon++) {
             log.beginBatch(new Position(1, horizon, 0));
             LoggedRows rows = LoggedRows.encodeRows(0, List.of(new LoggedRows.MovedRow((int) horizon, 0, new byte[0])));
-            log.prepareBuffer().appendEntry(BitSet.valueOf(new long[] {1}), new LogEntry(horizon, 1, rows, null));
+            log.prepareBuffer()
+                    .appendEntry(new OfficeSet(RoaringBitmap.bitmapOf(0)), new LogEntry(horizon, 1, rows, null));
             // The checkpoints after horizon 5 fail.
             log.prepareFlush(Math.min(horizon - 1, 5)).run();
         }
