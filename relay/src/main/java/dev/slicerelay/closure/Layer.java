@@ -246,8 +246,11 @@ final class Layer extends GraphNode implements AutoCloseable {
         int[] rows = group.rows();
         // A layer that will replace another takes over its equal sets, which saves their memory and their comparison.
         boolean isPublished = setsByRow.equals(table.rows.sliceSets);
-        prefetchSets(worker.prefetcher().startAt(rows, start, end));
-        table.index.prefetchAddresses(worker.prefetcher().startAt(rows, start, end));
+        // The processor prefetches consecutive rows by itself, unless each has a set of its own.
+        if (rows[end - 1] - rows[start] != end - 1 - start || !childSets.isEmpty()) {
+            prefetchSets(worker.prefetcher().startAt(rows, start, end));
+            table.index.prefetchAddresses(worker.prefetcher().startAt(rows, start, end));
+        }
         if (gainedSets == null) {
             externalInputs.forEach(
                     flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));

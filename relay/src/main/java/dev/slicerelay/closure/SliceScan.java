@@ -17,6 +17,7 @@ import java.util.function.IntPredicate;
  */
 final class SliceScan {
     private static final int PREFETCHED_PAGE_COUNT = 16;
+    private static final int CACHE_BITS = 13;
 
     private final StoredTable table;
     private final PackedArray sliceSets;
@@ -28,6 +29,11 @@ final class SliceScan {
 
     /** The set ids of a page, and then its rows in the slice. The last element takes the results of prefetches. */
     private final int[] buffer = new int[PAGE_LENGTH + 1];
+
+    private final int[] newSets = new int[PAGE_LENGTH + 1];
+
+    /** By hash, a stored set and whether it has the slot, because the rows of one list need not be adjacent. Empty until it is needed. */
+    private int[] results = {};
 
     SliceScan(StoredTable table, OfficeSets officeSets, int slot, long changedAfter, Slices.RowConsumer consumer) {
         this.table = table;
@@ -68,8 +74,8 @@ final class SliceScan {
         }
         sliceSets.copyInts(firstRow, rowCount, buffer);
         clearUnchangedRows(firstRow, rowCount);
-        if (!isConstant && buffer[rowCount / 2] >= BlockHeap.RESERVED_ID_COUNT) {
-            officeSets.prefetchSlot(buffer, rowCount, slot);
+        if (!isConstant) {
+            prefetchNewSets(rowCount);
         }
         int memberCount = selectMembers(firstRow, rowCount);
         for (int member = 0; member < memberCount; member++) {
@@ -87,21 +93,49 @@ final class SliceScan {
         }
     }
 
+    private void prefetchNewSets(int rowCount) {
+        int newSetCount = 0;
+        for (int offset = 0; offset < rowCount; offset++) {
+            if (buffer[offset] >= BlockHeap.RESERVED_ID_COUNT
+                    && getResults()[hashSet(buffer[offset])] >>> 1 != buffer[offset]) {
+                newSets[newSetCount++] = buffer[offset];
+            }
+        }
+        officeSets.prefetchSlot(newSets, newSetCount, slot);
+    }
+
+    /** Returns 1 if the set has the slot, and otherwise 0. */
+    private int testStoredSet(int set) {
+        int[] cache = getResults();
+        if (cache[hashSet(set)] >>> 1 != set) {
+            cache[hashSet(set)] = (set << 1) | (filter.test(set) ? 1 : 0);
+        }
+        return cache[hashSet(set)] & 1;
+    }
+
+    private int[] getResults() {
+        if (results.length == 0) {
+            results = new int[1 << CACHE_BITS];
+        }
+        return results;
+    }
+
+    private static int hashSet(int set) {
+        return (set * 0x9E3779B1) >>> -CACHE_BITS;
+    }
+
     /** Replaces the set ids in {@link #buffer} by the rows in the slice, and returns their number. */
     private int selectMembers(int firstRow, int rowCount) {
         int singleton = slot < 0 ? -1 : SetStore.getSingleton(slot);
         int all = slot < 0 ? -1 : OfficeSets.ALL;
-        int lastStoredSet = OfficeSets.EMPTY;
-        boolean isLastMember = false;
+
         int memberCount = 0;
         for (int offset = 0; offset < rowCount; offset++) {
             int set = buffer[offset];
-            if (set >= BlockHeap.RESERVED_ID_COUNT && set != lastStoredSet) {
-                lastStoredSet = set;
-                isLastMember = filter.test(set);
-            }
+
             buffer[memberCount] = firstRow + offset;
-            memberCount += (set >= BlockHeap.RESERVED_ID_COUNT ? isLastMember : set == singleton || set == all) ? 1 : 0;
+            memberCount +=
+                    set >= BlockHeap.RESERVED_ID_COUNT ? testStoredSet(set) : set == singleton || set == all ? 1 : 0;
         }
         return memberCount;
     }

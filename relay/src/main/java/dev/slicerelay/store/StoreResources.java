@@ -57,6 +57,7 @@ public final class StoreResources implements AutoCloseable {
     private final Checkpointer checkpointer;
     private volatile Position position = Position.NONE;
     private long graphHorizon;
+    private long prefetchedHorizon;
     private long newlyRetiredIdCount;
 
     /** Creates an empty store without touching {@code directory}. {@link #initialize} or {@link #restore} follows. */
@@ -205,8 +206,11 @@ public final class StoreResources implements AutoCloseable {
         }
         sets.reclaimSets();
         packedHeap.packPages(MAX_PACKED_PAGES_PER_STEP, writeLock);
-        // The next commit reads these keys while the readers are excluded.
-        retiredIds.peekItems(graphHorizon, MIN_RECLAIMED_IDS, this::prefetchKey);
+        if (prefetchedHorizon != position.horizon()) {
+            // The next commit reads these keys while the readers are excluded.
+            retiredIds.peekItems(graphHorizon, MIN_RECLAIMED_IDS, this::prefetchKey);
+            prefetchedHorizon = position.horizon();
+        }
 
         log.flushBuffer();
         compactor.runStep(position.horizon(), writeLock);

@@ -108,11 +108,40 @@ class CompactionPropertyTest {
                             .filter(row -> store.getImages().getStoredBytes(store.getAddress(0, row)) > 0))
                     .as("the rows outside blocks")
                     .hasSizeLessThan(64);
-            try (Stream<Path> files = Files.list(directory)) {
-                assertThat(files.mapToLong(file -> file.toFile().length()).sum())
-                        .as("the size after writes of 25 MB")
-                        .isLessThan(1 << 20);
+            assertThat(measureDirectoryBytes())
+                    .as("the size after writes of 25 MB")
+                    .isLessThan(1 << 20);
+        }
+    }
+
+    @Test
+    void copyingPausesWhileImagesArePinned() throws IOException {
+        try (SliceStore store = loadStore(StoreThreading.createSingleThreaded())) {
+            long writtenBytes = 0;
+            for (int batch = 0; batch < 400; batch++) {
+                // Rows of this size stay records, so only copies add to what the batches write.
+                random.ints(20, 0, KEY_COUNT / 4)
+                        .distinct()
+                        .forEach(key -> upsertRow(store, key, random.nextLong() + "x".repeat(2000)));
+                writtenBytes += 20 * 2000;
+                commitNext(store);
+                store.releaseHorizons(0, 0);
             }
+            assertThat(measureDirectoryBytes()).isLessThan(writtenBytes + (3 << 20));
+
+            for (int step = 0; step < 400; step++) {
+                commitNext(store);
+                store.releaseHorizons(
+                        store.getPosition().horizon(), store.getPosition().horizon());
+            }
+            checkRows(store);
+            assertThat(measureDirectoryBytes()).isLessThan(store.getLiveImageBytes() * 3 / 2);
+        }
+    }
+
+    private long measureDirectoryBytes() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
         }
     }
 

@@ -199,6 +199,9 @@ class SliceStorePreparationTest {
         try (SliceStore sliceStore = createSliceStore(createDefinition(1, 3, List.of()))) {
             IntStream.range(0, 50_000).forEach(id -> sliceStore.upsertRow(CHILD, encodeRow(id, 0, 0)));
             commitNext(sliceStore);
+            // These ids are still retired, and not yet discarded, after the restart.
+            IntStream.range(49_990, 50_000).forEach(id -> sliceStore.deleteRow(CHILD, encodeKey(id)));
+            commitNext(sliceStore);
             sliceStore.changeDefinition(next);
             commitNext(sliceStore);
             sliceStore.releaseHorizons(0, 0);

@@ -38,7 +38,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures a relay's store and first loads with {@link GeneratedRows}. Arguments: a directory, the row count, the {@link
- * GeneratedRows.Shape}, and the number of changes. It builds the store unless the directory exists.
+ * GeneratedRows.Shape}, and the number of changes. It builds the store unless the directory exists. The properties {@code
+ * benchmark.loads} and {@code benchmark.liveBatches} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
  *
  * <p>The ledger's clock advances as at the peak rate, so the window and the checkpoints span as many changes as in a relay.
  */
@@ -77,6 +78,10 @@ public final class StoreBenchmark {
                 measurePhase(
                         "closure",
                         () -> store.commitBatch(new Position(1, 1, 0)).size());
+                if (Boolean.getBoolean("benchmark.buildOnly")) {
+                    printSizes(store);
+                    return;
+                }
                 measurePhase("checkpoint", () -> store.startCheckpoint().join().horizon());
                 printSizes(store);
             }

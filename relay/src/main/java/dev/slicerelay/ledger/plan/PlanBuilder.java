@@ -8,6 +8,7 @@ import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private static final long GROUP_OVERHEAD_BYTES = 80;
+
+    /** Slightly above the 100,000 rows from which a SQLite office stores a table in arrival order. */
+    private static final int MAX_SORTED_UUID_GROUP_COUNT = 32;
 
     private final Path spillDirectory;
     private final Schema schema;
@@ -114,7 +118,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         }
         for (OpenGroup group : openGroups.values()) {
             group.storeRows();
-            if (group.stored.size() > 2 || !selections.isEmpty()) {
+            if (!selections.isEmpty() || (group.stored.size() > 2 && !prefersStorageOrder(group))) {
                 sortRows(group);
             }
             groups.addAll(group.stored);
@@ -139,6 +143,17 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
             }
             storage.close();
         }
+    }
+
+    /**
+     * In the order of random keys, each row would cost the read of a block. An office appends so many of them as they arrive, and storage
+     * order keeps together the rows that later leave together.
+     */
+    private boolean prefersStorageOrder(OpenGroup group) {
+        Table table = schema.getTable(group.table);
+        return group.operation == Operation.INSERT
+                && group.stored.size() > MAX_SORTED_UUID_GROUP_COUNT
+                && table.columns().get(table.keyColumns().getFirst()).sqlType().equals("uuid");
     }
 
     private void sortRows(OpenGroup group) {

@@ -15,6 +15,7 @@ public final class BlockFormat {
     private static final int MIN_COLUMN_SAMPLE_BYTES = 1 << 10;
     private static final int MAX_COLUMN_SAMPLE_BYTES = 24 << 10;
 
+    final int[] allColumns;
     final boolean[] longColumns;
     final @Nullable SymbolTable[] symbolTables;
 
@@ -27,6 +28,7 @@ public final class BlockFormat {
         this.owner = owner;
         this.layoutVersion = layoutVersion;
 
+        allColumns = IntStream.range(0, columnCount).toArray();
         longColumns = new boolean[columnCount];
         symbolTables = new SymbolTable[columnCount];
     }

@@ -89,13 +89,18 @@ public final class PackedBlock {
 
     /** Returns the row in the encoding of {@link dev.slicerelay.model.RowWriter}, and in the layout of the block's format. */
     public byte[] readImage(int rank) {
+        return readColumns(rank, format.allColumns);
+    }
+
+    /** Returns the image of the distinct columns with {@code indexes}, such as the row's key. */
+    public byte[] readColumns(int rank, int[] indexes) {
         byte[] image = new byte[maxImageLength + SymbolTable.MAX_SYMBOL_BYTES];
-        int end = (columns.length + 7) >>> 3;
-        for (int index = 0; index < columns.length; index++) {
-            PackedColumn column = columns[index];
+        int end = (indexes.length + 7) >>> 3;
+        for (int position = 0; position < indexes.length; position++) {
+            PackedColumn column = columns[indexes[position]];
             if (column.isNull(rank)) {
-                image[index >>> 3] |= (byte) (1 << (index & 7));
-            } else if (format.longColumns[index]) {
+                image[position >>> 3] |= (byte) (1 << (position & 7));
+            } else if (format.longColumns[indexes[position]]) {
                 end = writeVarint(ByteWriter.toZigzag(column.getLong(rank)), image, end);
             } else {
                 // The length precedes the bytes, and takes one byte or two.

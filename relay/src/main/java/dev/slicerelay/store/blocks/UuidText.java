@@ -50,13 +50,27 @@ final class UuidText {
     }
 
     static void writeText(long high, long low, byte[] target, int offset) {
+        long second = toDigits((int) high);
+        long third = toDigits((int) (low >>> 32));
+        // Each write overwrites the excess of the previous one.
+        PackedLongs.LONG_VIEW.set(target, offset, toDigits((int) (high >>> 32)));
+        PackedLongs.LONG_VIEW.set(target, offset + 9, second);
+        PackedLongs.LONG_VIEW.set(target, offset + 14, second >>> 32);
+        PackedLongs.LONG_VIEW.set(target, offset + 19, third);
+        PackedLongs.LONG_VIEW.set(target, offset + 24, third >>> 32);
+        PackedLongs.LONG_VIEW.set(target, offset + 28, toDigits((int) low));
         for (int hyphen : HYPHEN_OFFSETS) {
             target[offset + hyphen] = '-';
         }
-        for (int pair = 0; pair < PAIR_OFFSETS.length; pair++) {
-            int value = (int) ((pair < Long.BYTES ? high : low) >>> (~pair * Byte.SIZE & 56));
-            target[offset + PAIR_OFFSETS[pair]] = DIGITS[(value >>> 4) & 15];
-            target[offset + PAIR_OFFSETS[pair] + 1] = DIGITS[value & 15];
-        }
+    }
+
+    /** Returns the 8 digits of {@code value}, with the first in the lowest byte. */
+    private static long toDigits(int value) {
+        long nibbles = Integer.toUnsignedLong(value);
+        nibbles = (nibbles | (nibbles << 16)) & 0x0000_FFFF_0000_FFFFL;
+        nibbles = (nibbles | (nibbles << 8)) & 0x00FF_00FF_00FF_00FFL;
+        nibbles = (nibbles | (nibbles << 4)) & 0x0F0F_0F0F_0F0F_0F0FL;
+        long letters = ((nibbles + 0x0606_0606_0606_0606L) >>> 4) & 0x0101_0101_0101_0101L;
+        return Long.reverseBytes(nibbles + 0x3030_3030_3030_3030L + letters * ('a' - '0' - 10));
     }
 }

@@ -47,6 +47,7 @@ public final class KeyIndex {
     /** Null in an index of keys without rows. */
     private @Nullable Table table;
 
+    private int[] keyColumns = {};
     private @Nullable IndexLoader loader;
 
     public KeyIndex(int owner, PagedMemory memory, ImageLog log, IntConsumer retirementQueue) {
@@ -66,6 +67,7 @@ public final class KeyIndex {
             log.changeLayout(owner, table, next);
         }
         table = next;
+        keyColumns = next.keyColumns().stream().mapToInt(Integer::intValue).toArray();
     }
 
     private BlockFormats.Layout getLayout() {
@@ -111,6 +113,10 @@ public final class KeyIndex {
 
     public byte[] readKey(int id) {
         long entry = locations.getEntry(id);
+        PackedBlock block = log.getView().findBlock(entry & ADDRESS_MASK);
+        if (block != null) {
+            return block.readColumns(block.getRank(Addresses.getGroupOffset(id)), keyColumns);
+        }
         LogRecord record = log.readRecord(entry & ADDRESS_MASK);
         return (entry & KEY_ONLY) != 0
                 ? record.payload()
@@ -260,7 +266,8 @@ public final class KeyIndex {
     public void reclaimId(int id) {
         long entry = locations.getEntry(id);
         locations.setEntry(id, entry & ~(QUEUED | REQUEUE));
-        if (entry == 0 || isUsed(id)) {
+        // A restored index that has images and no table is being discarded, and cannot read their keys.
+        if (entry == 0 || isUsed(id) || (table == null && (entry & KEY_ONLY) == 0)) {
             return;
         }
         if ((entry & (HAS_ROW | REQUEUE)) != 0) {

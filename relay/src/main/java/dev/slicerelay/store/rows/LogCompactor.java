@@ -40,6 +40,9 @@ public final class LogCompactor implements AutoCloseable {
     /** The writer waits for compaction when the excess garbage is above this and above half of the live size. */
     private static final long MIN_BLOCKING_BYTES = 256 << 20;
 
+    /** Copying pauses while the compacted segments that are not released have needed this much of it, and a fifth of the live size. */
+    private static final long MIN_UNRELEASED_COPY_BYTES = 1 << 20;
+
     private final ImageLog log;
     private final Map<Integer, KeyIndex> indexesByOwner;
     private final Executor executor;
@@ -159,8 +162,15 @@ public final class LogCompactor implements AutoCloseable {
                 .sorted(Comparator.comparingDouble(segment -> (double) segment.liveBytes / segment.writtenBytes))
                 .toList()
                 .iterator();
-        while (excessBytes > 0 && budget > 0 && emptiestFirst.hasNext()) {
+        // A slow transfer keeps the compacted segments, and copies then only add to the files.
+        long copyBudget = Math.max(MIN_UNRELEASED_COPY_BYTES, log.computeLiveBytes() / LIVE_BYTES_PER_GARBAGE_BYTE)
+                - Stream.concat(compactedSegments.stream(), scanOffsets.keySet().stream())
+                        .mapToLong(segment -> segment.copiedBytes)
+                        .sum();
+        while (excessBytes > 0 && budget > 0 && copyBudget > 0 && emptiestFirst.hasNext()) {
             LogSegment segment = emptiestFirst.next();
+            segment.copiedBytes = segment.liveBytes;
+            copyBudget -= segment.copiedBytes;
             budget -= addScan(segment, budget, next);
             excessBytes -= getGarbageBytes(segment);
         }
@@ -204,6 +214,7 @@ public final class LogCompactor implements AutoCloseable {
             }
             releasedFiles.add(compactedSegments.getFirst().path);
             log.removeSegment(compactedSegments.removeFirst());
+            nextCheckBytes = 0;
         }
         int budget = 1 + releasedFiles.size() / 8;
         for (Iterator<Path> files = releasedFiles.iterator(); files.hasNext() && budget > 0; ) {

@@ -50,6 +50,9 @@ final class LogSegment implements AutoCloseable {
     /** The size of the frames to which an index points. The monitor of the log guards its changes. */
     long liveBytes;
 
+    /** The live size when its compaction began. */
+    long copiedBytes;
+
     /** The last horizon at which an index pointed into this segment, once it is compacted. */
     long lastNeededHorizon = Long.MAX_VALUE;
 

@@ -52,7 +52,10 @@ final class MappingAdvice {
 
     private static boolean callFunction(MemorySegment range, int advice) {
         try {
-            return ADVISE == null || (int) ADVISE.invokeExact(range, range.byteSize(), advice) == 0;
+            // A call with the mapping itself would make a concurrent close fail, whereas advice for an unmapped range
+            // is harmless.
+            MemorySegment start = MemorySegment.ofAddress(range.address());
+            return ADVISE == null || (int) ADVISE.invokeExact(start, range.byteSize(), advice) == 0;
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {

@@ -1,0 +1,93 @@
+# A store of packed blocks and packed arrays
+
+## Problem
+
+In 0.3.0, 400 million Finvale rows took 94 bytes a row on disk and 43 in anonymous memory, so a relay did not fit a machine with 24 GiB
+of disk. A first load of 5.5 million rows cost 11.5 CPU-seconds. With half of the rows in the page cache and 8 MiB of read-ahead, lag
+reached 31 s. The aims were 40 bytes on disk, 20 in memory, 1.5 CPU-seconds, and a backlog of 300,000 records/s.
+
+## Method
+
+`StoreBenchmark` generates Finvale's rows and peak mix without a source, and drives the store, the ledger and the chunk encoder. The same
+class runs against the jars of 0.3.0. It had 6 cores of a 32-core AMD EPYC virtual machine whose other cores were saturated, so equal code
+varied by up to 30%. Sizes are exact. Text comes from pools of 65,536 values for each type. The benchmark compares no rows; the property
+tests, the simulation and the fault test do that.
+
+## The choice: keep row ids, and compress what is adjacent
+
+| Option | Evidence | Decision |
+|---|---|---|
+| Cluster rows by list or office, and derive a row's set, edge and address from its cluster | A prototype computed 13–15 bytes of memory and 34–36 of disk. A row that changes its owner changes its id, which the ledger stores. Finding a customer's rows takes 2 to 7 ms. The owner depends on the rules, so a rule change would rewrite the store. | Not built |
+| zstd blocks of 1,024 rows | 14.3 bytes for a price and 14.7 for a customer's row, but 44 µs to read one old image | Not built |
+| Bit-packed blocks with raw text | 16.5 and 28.2 bytes, and 2 µs | Extended with dictionaries, uuids and symbol tables |
+| Blocks of 64 consecutive ids, and every per-row array packed in pages of 256 | Below | Kept |
+
+The guess was that the packed arrays would need the clustering. They need only what a source gives by itself: rows that were inserted
+together are adjacent. With ids and storage order unrelated to the owner, the store still takes 19 bytes of memory in place of 14. The
+closure, the ledger and their tests did not change. The price is that a first load still visits every page of set ids.
+
+## What each change gained
+
+Bytes a row with 39 million rows, after the build and then after 5 million changes.
+
+| Step | Memory | Images | Page file | Disk |
+|---|---|---|---|---|
+| 0.3.0 (after 2 million changes) | 46 | 45 | 42, 58 | 87, 107 |
+| Blocks, and locations for groups of 64 | 38.4, 38.7 | 14.8, 20.6 | 34.8, 46.7 | 49.6, 67.4 |
+| Packed arrays, and integer keys without a hash | 14.0, 14.5 | 14.5, 20.4 | 11.3, 21.5 | 25.9, 41.9 |
+| The same with 386 million rows, and 14 million changes | 11.2, 11.9 | 14.4, 16.8 | 10.9, 16.9 | 25.3, 33.7 |
+
+In the last run, garbage had not reached its limit of a fifth, which adds about 3 bytes. The process had at most 20.4 bytes a row of
+anonymous memory, with the benchmark's own queue of writes and a profiler in its heap.
+
+| Shape, 39 million rows | Memory, 0.3.0 and now | Disk under load, 0.3.0 and now |
+|---|---|---|
+| Interleaved ids | 46, 19 | 106, 48 |
+| Random uuid keys | 46, 24 | 201, 91 |
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Writing a code in place if the page has one for the value; measured together with the next change | Changes/s in batches of 12,000 | 130,000 | 160,000 |
+| Skipping pages of set ids, sorting primitives, and encoding column by column | A load of 1 million rows | 1.2–1.6 s | 0.7 s |
+| Prefetching pages and sets, and reading integer keys from the column | A load of 5.4 million rows | 3.5–3.9 s | 3.0–3.7 s |
+| Linking several tables in each step of the build | Closure of 386 million rows | 109 s | 80 s |
+| Reading a key from its block without the rest of the row | Closure of 39 million rows with uuid keys | 28 s | 19 s |
+
+With the image files evicted from the page cache, the store of 386 million rows applied its first 720,000 changes at 115,000/s, and a first
+load took 6.9 s in place of 4.1 s. Lag under a sustained memory limit was not measured again; advising random access alone had cut it from
+31 s to 0.6 s.
+
+## What failed
+
+- **A symbol table from a table's first rows.** Text with a sequence number, such as `description of 1234567`, took three times the estimate.
+  The table had learned `ion of 1`, and escaped each byte of `ion of 7`. It now comes from a reservoir sample, is trained again whenever
+  the rows have quadrupled, and keeps prefixes of its long symbols. The excess fell to 43% with the sample, and to 20% with the prefixes.
+  The first guess, that the estimate was overfitted, was wrong: holding out two thirds of its sample changed it by 2%.
+- **Packing every array.** Products' set ids are unlike their neighbors and change often, so their pages were expanded and packed over and
+  over. Packing took a tenth of the writer's time. Layers with sets of their own now stay plain.
+- **Sorting a load by uuid.** Each row then reads a block of its own: 3.7 s for a million rows, against 2.1 s in 0.3.0. Large loads of uuid
+  keys now stay in storage order. A move still sorts them, and its first gainer waits 1.4–2.1 s in place of 0.8–1.2 s on one thread.
+- **Estimating from `pg_stats.correlation`.** It is near 0 for a table that was loaded in shuffled batches, although each batch is in order,
+  so it was not tried. `plan` samples runs of rows instead.
+
+## What it costs
+
+Three alternating runs with 39 million rows. The newer figures include the interning of office sets, and precede the plain layers above.
+
+| | 0.3.0 | Packed |
+|---|---|---|
+| Generate and load | 6.3, 6.7, 7.5 s | 7.0, 8.1, 8.9 s |
+| Closure | 6.7, 6.7, 7.0 s | 8.6, 9.4, 10.3 s |
+| First checkpoint | 2.3, 2.6, 2.6 s | 0.9, 1.0, 1.1 s |
+| Restart | 0.34, 0.38, 0.45 s | 0.28, 0.28, 0.29 s |
+| Changes/s in batches of 12,000 | 249,000, 262,000, 270,000 | 154,000, 183,000, 198,000 |
+| Median batch of 120 changes, with the maintenance after its publication | 0.7, 0.7, 0.8 ms | 1.0, 1.1, 1.3 ms |
+| First load of 869,000 rows | 0.75, 0.75, 0.78 s | 0.41, 0.48, 0.53 s |
+
+So the build and a backlog are slower, and both speed aims are missed.
+
+- A first load of 5.4 million rows takes 1.2–1.6 s to scan, 0.3–0.4 s to sort and 1.5 s to encode, of which zstd is a third. Two fifths of the
+  scan are loads from memory: a million pages of codes, and 5 million products' sets. Only a scan that several offices share, or rows that are
+  clustered by office, would avoid them.
+- In a backlog, the writer thread waits for memory. A packed element is two dependent loads where a plain one was one, and packing and
+  installing blocks take another tenth of its time. [journal-backlog.md](journal-backlog.md) has the earlier attempts to divide that thread's work.
