@@ -29,6 +29,7 @@ public record Warning(Kind kind, String text) {
         /** It stays listed while its relay is down, because it is the likely cause. */
         STORE_TOO_LARGE,
         TYPE_NOT_CONVERTED,
+        LOCAL_WRITES_OVERWRITTEN,
         LOCAL_VALUES_UNMATCHED,
 
         /** A kind that a node of another release has reported, and this one does not know. */

@@ -221,11 +221,12 @@ public sealed interface Message {
      *     delivery empties an office whose token is suspended
      * @param officeAbsent whether the offices table has no row for the token's office, which must then erase the removed
      *     values from its files before it acknowledges
+     * @param repairChunkCount the number of leading chunks that only undo the office's own differences from its slice
      */
-    record Commit(Position to, boolean officeAbsent) implements Message {
-        public Commit(Position to) {
-            this(to, false);
-        }
+    record Commit(Position to, boolean officeAbsent, int repairChunkCount) implements Message {
+        public Commit(Position to) { this(to, false); }
+
+        public Commit(Position to, boolean officeAbsent) { this(to, officeAbsent, 0); }
     }
 
     /**

@@ -201,7 +201,8 @@ class CodecTest {
                 new Message.RemovalRefused(3, 80, 100, null),
                 new Message.RemovalRefused(0, 3, 3, "unit"),
                 new Message.Commit(position),
-                new Message.Commit(position, true));
+                new Message.Commit(position, true),
+                new Message.Commit(position, false, 3));
     }
 
     private static List<Message> generateReportMessages(Random random) {

@@ -95,6 +95,7 @@ final class DeliveryReceiver {
 
     void beginDelivery(Message.Begin begin, Schema schema) {
         setRemovalLimits(Message.RemovalLimits.NONE);
+        database.setRepairChunkCount(0);
         clearKeys();
         if (begin.firstChunkIndex() == 0) {
             spool.clear();
@@ -199,6 +200,14 @@ final class DeliveryReceiver {
         return mostlyDeletes
                 ? () -> queue.runWithPriority(isCancelled, delivery)
                 : () -> queue.runInTurn(isCancelled, delivery);
+    }
+
+    /** A repair cancels a {@link StreamingApply}, whose transaction has kept no copies. */
+    void setRepairChunkCount(int chunkCount) {
+        if (chunkCount > 0) {
+            cancelStreaming();
+            database.setRepairChunkCount(chunkCount);
+        }
     }
 
     AppliedDelivery commitDelivery(Position to) {

@@ -326,6 +326,7 @@ public final class OfficeSession implements AutoCloseable {
     private void commitDelivery(Message.Commit commit) {
         AppliedDelivery delivery;
         try {
+            receiver.setRepairChunkCount(commit.repairChunkCount());
             delivery = receiver.commitDelivery(commit.to());
         } catch (RemovalRefusedException e) {
             receiver.discardTransfer();

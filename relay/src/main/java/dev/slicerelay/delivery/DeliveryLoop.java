@@ -1,5 +1,7 @@
 package dev.slicerelay.delivery;
 
+import java.util.BitSet;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAnswer;
 import dev.slicerelay.delivery.DeliveryState.Idle;
 import dev.slicerelay.delivery.DeliveryState.Stopped;
@@ -24,7 +26,8 @@ import java.util.function.Supplier;
  * office's position.
  */
 final class DeliveryLoop {
-    private static final long SUCCESSOR_POLL_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long REPAIR_POLL_NANOS = Duration.ofMillis(50).toNanos();
+ private static final long SUCCESSOR_POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     private final DeliveryServices services;
     private final DeliveryRuntime runtime;
@@ -171,13 +174,13 @@ final class DeliveryLoop {
             freshnessChecks.answerChecks(services.readiness().getConfirmation(), cursor.horizon(), link);
         }
         long nowNanos = runtime.getNanos();
-        if (isReconciliationRequired()) {
+        if (isReconciliationRequired() && !canRepairSeparately()) {
             beginWork(createReconciliation());
-        } else if (pacer.getPollDelayNanos(nowNanos) == 0) {
+        } else if (!tryBeginRepair() && pacer.getPollDelayNanos(nowNanos) == 0) {
             deliverChanges(nowNanos);
         }
         if (machine.isIdle()) {
-            schedulePoll(pacer.getPollDelayNanos(nowNanos));
+            schedulePoll(Math.max(pacer.getPollDelayNanos(nowNanos), auditor.isRepairRequired() ? REPAIR_POLL_NANOS : 0));
         }
     }
 
@@ -233,9 +236,28 @@ final class DeliveryLoop {
     }
 
     private boolean isReconciliationRequired() {
-        return !positionUsable
-                || auditor.isRepairRequired()
-                || !slice.getSchema().findOutdatedTables().isEmpty()
+        return auditor.isRepairRequired() || hasUnknownTables();
+    }
+
+    private boolean canRepairSeparately() {
+        return !hasUnknownTables() && !slice.getSchema().needsMigration() && !slice.isWithheld() && cursor.horizon() >= gate.getResumeHorizon();
+    }
+
+    /** Returns false if no repair is due, or if the office must first catch up to a recent horizon. */
+    private boolean tryBeginRepair() {
+        SliceView view = auditor.isRepairRequired() ? slice.getLedger().findView(cursor.horizon(), slot) : null;
+        if (view == null) {
+            return false;
+        }
+        Position from = position;
+        DeliveryPlanner planner = slice.getPlanner();
+        BitSet tables = auditor.getUnrepairedTables();
+        planOnWorker(runtime.planningExecutor(), () -> planner.createRepair(from, view, tables));
+        return true;
+    }
+
+    /** Returns whether the office's position does not determine the content of some table. */
+    private boolean hasUnknownTables() { return !positionUsable || !slice.getSchema().findOutdatedTables().isEmpty()
                 || !limiter.findTablesToCompare(slice.getSchema(), position).isEmpty();
     }
 

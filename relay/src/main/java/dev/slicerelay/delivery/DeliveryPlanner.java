@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.delivery.Reconciliation.Scope;
 import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.ledger.Ledger;
@@ -52,6 +53,19 @@ final class DeliveryPlanner {
         BitSet tables = ledger.findTablesToCompare(from);
         Arrays.stream(tableSets).forEach(tables::or);
         return createReconciliation(from, tables.isEmpty() ? new Scope.AllTables() : new Scope.SomeTables(tables));
+    }
+
+    /** Takes ownership of {@code view}, which is at the office's position, and scans it. */
+    DeliveryWork createRepair(Position from, SliceView view, BitSet tables) {
+        DeliveryWork work = createReconciliation(from, new Scope.Repair(tables, view));
+        try {
+            // A revoked view could not be opened again, because the office's position does not advance meanwhile.
+            ledger.detachView(view);
+            return work;
+        } catch (RuntimeException e) {
+            work.close();
+            throw e;
+        }
     }
 
     private DeliveryWork createReconciliation(Position from, Scope scope) {
@@ -125,8 +139,8 @@ final class DeliveryPlanner {
                 reconciliation.getPhase(),
                 plan);
         transfer.setDiscardedRows(reconciliation.getDiscardedRows());
-        return new DeliveryWork.Sending(transfer);
-    }
+        if (reconciliation.isRepair()) { transfer.markAsRepair(); }
+        return new DeliveryWork.Sending(transfer); }
 
     private DeliveryWork createTransfer(Position from, long transferId, Phase phase, Plan plan) {
         return new DeliveryWork.Sending(new Transfer(ledger, encoder, officeId, from, transferId, phase, plan));

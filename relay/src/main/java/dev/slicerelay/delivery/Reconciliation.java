@@ -42,6 +42,12 @@ final class Reconciliation implements AutoCloseable {
 
         /** The other tables are caught up from the membership log. */
         record SomeTables(BitSet tables) implements Scope {}
+
+        /**
+         * The tables are compared with {@code view}, which is detached and is at the office's own position. Every difference is thus the
+         * office's, which may keep a copy of what it overwrites.
+         */
+        record Repair(BitSet tables, SliceView view) implements Scope {}
     }
 
     Reconciliation(Ledger ledger, String officeId, Position from, long id, Scope scope) {
@@ -51,7 +57,9 @@ final class Reconciliation implements AutoCloseable {
         this.officeId = officeId;
         this.from = from;
         builder = ledger.createPlanBuilder();
-    }
+        view = scope instanceof Scope.Repair repair ? repair.view() : null; }
+
+    boolean isRepair() { return scope instanceof Scope.Repair; }
 
     Ledger getLedger() {
         return ledger;
@@ -78,13 +86,12 @@ final class Reconciliation implements AutoCloseable {
         }
         return switch (scope) {
             case Scope.AllTables _ -> Comparison.createFirstQuery(ledger.getSchema(), true);
-            case Scope.SomeTables(BitSet tables) ->
-                new ComparisonQuery(
-                        tables.stream()
-                                .mapToObj(ComparisonQuery.Scope::forTable)
-                                .toList(),
-                        true);
-        };
+            case Scope.SomeTables some -> createFirstQuery(some.tables());
+            case Scope.Repair repair -> createFirstQuery(repair.tables());
+        }; }
+
+    private static ComparisonQuery createFirstQuery(BitSet tables) {
+        return new ComparisonQuery(tables.stream().mapToObj(ComparisonQuery.Scope::forTable).toList(), true);
     }
 
     List<DiscardedRows> getDiscardedRows() {
@@ -92,7 +99,7 @@ final class Reconciliation implements AutoCloseable {
     }
 
     boolean isPartial() {
-        return scope instanceof Scope.SomeTables;
+        return !(scope instanceof Scope.AllTables);
     }
 
     /** See {@link DeliveryWork#isAbandoned}. */
@@ -108,6 +115,9 @@ final class Reconciliation implements AutoCloseable {
             wasRevoked = true;
             restartComparison();
             return null;
+        }
+        if (view != null && comparison == null) {
+            comparison = ledger.startComparison(view, getQuery(), Comparison.Method.SCAN, builder);
         }
         if (view == null || comparison == null) {
             view = ledger.openView(officeId);

@@ -47,6 +47,7 @@ final class Transfer implements AutoCloseable {
     private List<DiscardedRows> discardedRows = List.of();
     private @Nullable KeyOriginScanner keyOrigins;
     private long requiredHorizon;
+    private boolean isRepair;
     private boolean omitsValues;
     private boolean hasBudgetRequest;
     private boolean awaitsBudget;
@@ -130,6 +131,18 @@ final class Transfer implements AutoCloseable {
 
     void setDiscardedRows(List<DiscardedRows> rows) {
         discardedRows = rows;
+    }
+
+    /** Records that the first plan leads to the slice which the office should already have. */
+    void markAsRepair() {
+        isRepair = true;
+    }
+
+    /** Returns {@link Message.Commit#repairChunkCount}. The transfer must be complete. */
+    int countRepairChunks() {
+        return isRepair
+                ? (int) cursors.subList(0, cursors.size() - 1).stream().filter(cursor -> cursor.plan() == 0).count()
+                : 0;
     }
 
     long getSentRowCount() {

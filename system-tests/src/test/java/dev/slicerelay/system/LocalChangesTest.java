@@ -1,5 +1,6 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.Database;
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,5 +72,35 @@ class LocalChangesTest {
             return fixture.getOracle().findDifferences(office).isEmpty();
         });
         assertThat(relay.readWarnings()).anySatisfy(line -> assertThat(line).contains("Office 1 differs", "customer"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void repairKeepsOnlyTheValuesOfTheApplicationWhileTheSourceWrites(DatabaseKind kind) {
+        fixture.allowWarning("differs from its slice");
+        Database office = fixture.getCluster().startOffice("1", kind).getDatabase();
+        fixture.awaitExactSlices();
+
+        office.execute("""
+                BEGIN;
+                UPDATE customer SET name = 'edited' WHERE id = 1;
+                INSERT INTO customer (id, branch_id, name) VALUES (99, 1, 'walk-in');
+                COMMIT""");
+        Polling.waitUntil("the office is repaired", ClusterFixture.TIMEOUT, () -> {
+            fixture.commitSql("UPDATE customer SET name = md5(name), branch_id = 3 - branch_id WHERE id IN (3, 7)");
+            return office.queryLong("SELECT count(*) FROM customer WHERE name IN ('edited', 'walk-in')") == 0;
+        });
+        fixture.awaitExactSlices();
+
+        assertThat(office.queryRows("SELECT local_change, value FROM _slicerelay_overwritten_value WHERE column_name = 'name'"))
+                .containsExactlyInAnyOrder("edited|edited", "inserted|walk-in");
+        assertThat(office.queryRows("SELECT DISTINCT row_key FROM _slicerelay_overwritten_value")).hasSize(2);
+        Polling.waitUntil("status shows the warning", ClusterFixture.TIMEOUT, this::reportsOverwrittenValues);
+        office.execute("DELETE FROM _slicerelay_overwritten_value");
+        Polling.waitUntil("the warning has ended", ClusterFixture.TIMEOUT, () -> !reportsOverwrittenValues());
+    }
+
+    private boolean reportsOverwrittenValues() {
+        return fixture.readJson("status", "--office", "1").toString().contains("local_writes_overwritten");
     }
 }

@@ -44,6 +44,9 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Sets the limits beyond which {@link #applyDelivery} throws {@link RemovalRefusedException}. */
     default void setRemovalLimits(Message.RemovalLimits limits) {}
 
+    /** Makes {@link #applyDelivery} keep a copy of the values that its first {@code chunkCount} chunks overwrite. */
+    default void setRepairChunkCount(int chunkCount) {}
+
     /**
      * Retries some of the parked, held and retained rows in one transaction. Returns true if the pass over all of them
      * needs another call; deliveries may be applied in between.

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.rows.OverwrittenValues;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
@@ -66,6 +67,7 @@ final class DatabaseWriter implements AutoCloseable {
     private @Nullable Schema storedSchema;
     private LocalState local;
     private Message.RemovalLimits removalLimits = Message.RemovalLimits.NONE;
+    private int repairChunkCount;
     private boolean usable = true;
     private boolean mayBeDamaged;
 
@@ -227,6 +229,10 @@ final class DatabaseWriter implements AutoCloseable {
         removalLimits = limits;
     }
 
+    void setRepairChunkCount(int chunkCount) {
+        repairChunkCount = chunkCount;
+    }
+
     void applyDelivery(
             Schema schema,
             Supplier<Position> to,
@@ -245,10 +251,14 @@ final class DatabaseWriter implements AutoCloseable {
                     tableOrders.findScatteredTables(local.schema(), schema, chunks, expectedRowCount));
             runOrInvalidate(() -> dialect.getUserTypes().prepareTypes(local.schema(), schema));
         }
-        TransactionWork work = new TransactionWork(
-                schema,
-                local,
-                applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()),
+        boolean overwritesRows = OverwrittenValues.overwritesRows(chunks, repairChunkCount);
+        TransactionWork work = new TransactionWork(schema, local, applier -> {
+                    if (overwritesRows) {
+                        applier.saveOverwrittenValues(chunks, repairChunkCount);
+                        orphanedTables.requestScan();
+                    }
+                    applier.applyChunks(chunks, expectedRowCount, drift.getRowCount());
+                },
                 to,
                 true,
                 chunks,
@@ -260,7 +270,7 @@ final class DatabaseWriter implements AutoCloseable {
                     : selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
                 case ApplyStrategy.Sql strategy -> runWork(work, strategy);
                 case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
-                    if (!tryMergeWithDigitsColumns(work, expectedRowCount)) {
+                    if (overwritesRows || !tryMergeWithDigitsColumns(work, expectedRowCount)) {
                         runWork(work, fallback);
                     }
                 }

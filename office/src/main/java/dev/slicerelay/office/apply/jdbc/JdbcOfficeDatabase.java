@@ -45,6 +45,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private String deliveryError = "";
 
     private volatile DeliveredKeys deliveredKeys = new DeliveredKeys();
+    private int repairChunkCount;
     private Message.RemovalLimits removalLimits = Message.RemovalLimits.NONE;
     private boolean closed;
     private boolean requiresEmptyTables;
@@ -118,6 +119,11 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public void setRepairChunkCount(int chunkCount) {
+        repairChunkCount = chunkCount;
+    }
+
+    @Override
     public void applyDelivery(
             Schema schema,
             Position from,
@@ -132,6 +138,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                             "the delivery starts at " + from + ", but the office is at " + current.getPosition());
                 }
                 current.setRemovalLimits(removalLimits);
+                current.setRepairChunkCount(repairChunkCount);
                 Schema stored = current.getSchema();
                 boolean isMigration = stored != null && !stored.equals(schema);
                 if (isMigration) {

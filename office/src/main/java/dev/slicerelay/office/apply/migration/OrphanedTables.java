@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import dev.slicerelay.office.apply.rows.OverwrittenValues;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Warns of local rows whose parents did not return after {@link TableReloads}, for as long as there are any. Their tables are
- * listed in {@code _slicerelay_orphaned_table}. It polls the warnings of {@link UnconvertedValues} and {@link LocalValues} too. Not thread-safe.
+ * listed in {@code _slicerelay_orphaned_table}. It polls the warnings of {@link UnconvertedValues}, {@link LocalValues} and {@link OverwrittenValues} too. Not thread-safe.
  */
 public final class OrphanedTables {
     /** The interval between two scans, in multiples of the duration of one. */
@@ -53,6 +54,11 @@ public final class OrphanedTables {
                         + ")");
     }
 
+    /** Makes the next poll scan, even if the last one found nothing. */
+    public void requestScan() {
+        scannedSchema = null;
+    }
+
     /** Must be called outside a transaction. {@code schema} is the committed one. */
     public List<Warning> pollWarnings(Schema schema) throws SQLException {
         long startNanos = System.nanoTime();
@@ -61,7 +67,8 @@ public final class OrphanedTables {
                 List<Warning> found = scanTables();
                 found.addAll(UnconvertedValues.listWarnings(dialect, schema));
                 found.addAll(new LocalValues(dialect).listWarnings(schema));
-                warnings = found;
+                found.addAll(new OverwrittenValues(dialect).listWarnings());
+ warnings = found;
             } finally {
                 dialect.getTransactions().rollbackTransaction();
             }

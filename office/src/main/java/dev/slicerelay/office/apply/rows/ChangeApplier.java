@@ -98,6 +98,11 @@ public final class ChangeApplier {
         return writer;
     }
 
+    /** Precedes {@link #applyChunks}, if the first {@code chunkCount} of {@code chunks} are an audit's repair. */
+    public void saveOverwrittenValues(Iterable<Message.Chunk> chunks, int chunkCount) throws SQLException {
+        new OverwrittenValues(dialect).saveValues(schema, pending, chunks, chunkCount);
+    }
+
     /** Applies a delivery to an office that has {@code storedRowCount} rows. */
     public void applyChunks(Iterable<Message.Chunk> chunks, long expectedRowCount, long storedRowCount)
             throws SQLException {

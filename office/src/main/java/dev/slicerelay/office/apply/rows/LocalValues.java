@@ -536,7 +536,7 @@ public final class LocalValues {
                 syntax.quoteLiteral(columnName));
     }
 
-    private String formatRowKey(LocalTable local, List<Column> key) {
+    String formatRowKey(LocalTable local, List<Column> key) {
         return syntax.formatJsonArray(SqlText.joinEach(
                 key,
                 ", ",

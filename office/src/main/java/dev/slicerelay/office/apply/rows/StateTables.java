@@ -59,8 +59,8 @@ public final class StateTables {
             createLocalValueTable();
             session.executeScript("migration-tables");
             session.executeScript("freshness-table");
-            session.executeUpdate(
-                    "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
+            new OverwrittenValues(dialect).createTable();
+            session.executeUpdate( "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
                     FORMAT_VERSION,
                     officeId,
                     sourceId);
@@ -94,6 +94,7 @@ public final class StateTables {
             session.executeScript("migration-tables");
             session.executeScript("freshness-table");
         }
+        new OverwrittenValues(dialect).createTable();
         dialect.getAmountStorage().upgradeValues(readLocalSchema());
         session.executeUpdate("UPDATE _slicerelay_state SET format_version = ?", FORMAT_VERSION);
     }

@@ -88,12 +88,7 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public void runGuarded(List<BoundTable> tables, SqlSession.SqlAction action) throws SQLException {
         guard.createGuards(tables, _ -> List.of());
-        guard.beginStatement(-1);
-        try {
-            action.run();
-        } finally {
-            guard.endStatement();
-        }
+        guard.runStatement(-1, () -> { action.run(); return 0; });
         guard.dropGuards();
         hasGuards = false;
         setLargeCache(false);
@@ -195,15 +190,10 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public int executeTogether(List<TableStatement> statements) throws SQLException {
         int rowCount = 0;
-        try {
-            for (TableStatement statement : statements) {
-                guard.beginTableStatement(
-                        statement.table() == null ? -1 : statement.table().getIndex());
-                rowCount = session.executeUpdate(
-                        statement.sql(), statement.parameters().toArray());
-            }
-        } finally {
-            guard.endStatement();
+        for (TableStatement statement : statements) {
+            rowCount = guard.runTableStatement(
+                    statement.table() == null ? -1 : statement.table().getIndex(),
+                    () -> session.executeUpdate(statement.sql(), statement.parameters().toArray()));
         }
         return rowCount;
     }

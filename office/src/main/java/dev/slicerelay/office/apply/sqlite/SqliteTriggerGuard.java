@@ -101,9 +101,15 @@ final class SqliteTriggerGuard {
 
     /** Runs a statement between {@link #beginStatement} and {@link #endStatement}, possibly several times. */
     int runStatement(int tableIndex, ConflictingInserts.Attempt attempt) throws SQLException {
-        try {
-            return conflictingInserts.runStatement(() -> {
-                beginStatement(tableIndex);
+        return runAttempts(() -> beginStatement(tableIndex), attempt);
+    }
+
+    /** As {@link #runStatement}, for a statement that writes any rows of the table. */
+    int runTableStatement(int tableIndex, ConflictingInserts.Attempt attempt) throws SQLException {
+        return runAttempts(() -> beginTableStatement(tableIndex), attempt);
+    }
+
+    private int runAttempts(Runnable beginAttempt, ConflictingInserts.Attempt attempt) throws SQLException { try { return conflictingInserts.runStatement(() -> { beginAttempt.run();
                 return attempt.executeUpdate();
             });
         } finally {
