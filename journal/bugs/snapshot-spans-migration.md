@@ -14,4 +14,12 @@ The reload was implemented for added tables and columns, and the expected failur
 an unchanged table stopped the delivery: `PostgresMigrationTest.doesNotWaitForReaderOfUnchangedTable` and
 `migratesDespiteALongWriterOfAnUnchangedTable` failed. It was undone. Reloading only the changed table would show new rows beside old parents.
 
+**Why no fix exists.** The reader's snapshot is older than the migration, and the catalog that it reads is newer. The office can change only the rows or
+the time of its commit:
+
+- Rows that the old snapshot sees must be frozen. Freezing some tables shows a mixture of two states, and freezing all is the reload above.
+- The commit cannot wait for all older snapshots, because a reader that is blocked by the migration's lock has one.
+- Failing the reader needs code that runs in its query. Only a row security policy does, which an application's superuser bypasses, and which
+  would replace the application's own choice of row security. It was not built.
+
 **Test.** `OpenMigrationIssuesTest.openSnapshotSeesAnAddedColumnWithItsValues`, an expected failure.
