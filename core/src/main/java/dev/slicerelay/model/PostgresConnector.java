@@ -19,14 +19,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGProperty;
 
 /**
  * Connects to the first suitable address of a URL's hosts, as libpq does. The driver tries only the first address of a name, looks up the
  * password file under the whole list of hosts, and reports only the last host's error, without its cause. Thread-safe.
  */
 public final class PostgresConnector {
-    /** A host that has failed is tried last for this long. */
-    private static final long RECHECK_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final String SERVER_TYPE = "targetServerType";
 
@@ -64,12 +63,16 @@ public final class PostgresConnector {
 
     /** {@code hosts} are elements of {@link PostgresUrl#listHosts}, in the order of preference. */
     public Connection openConnection(List<String> hosts, Properties properties) throws SQLException {
+        // A host that has failed is tried last for this long.
+        Duration recheckInterval = Duration.ofSeconds(PGProperty.HOST_RECHECK_SECONDS.getInt(properties));
         List<Candidate> candidates = hosts.stream()
-                .sorted(Comparator.comparing(this::hasFailedRecently))
+                .sorted(Comparator.comparing(host -> hasFailedRecently(host, recheckInterval)))
                 .flatMap(host -> listCandidates(host, properties))
                 .toList();
         if (candidates.size() == 1 || Boolean.parseBoolean(properties.getProperty("loadBalanceHosts"))) {
-            return connect(hosts, properties);
+            Connection connection = connect(hosts, properties);
+            hosts.forEach(failureNanosByHost::remove);
+            return connection;
         }
         String serverType = properties.getProperty(SERVER_TYPE, "any");
         String preferredType = switch (serverType) {
@@ -91,9 +94,9 @@ public final class PostgresConnector {
         return connection;
     }
 
-    private boolean hasFailedRecently(String host) {
+    private boolean hasFailedRecently(String host, Duration interval) {
         Long failureNanos = failureNanosByHost.get(host);
-        return failureNanos != null && System.nanoTime() - failureNanos < RECHECK_NANOS;
+        return failureNanos != null && System.nanoTime() - failureNanos < interval.toNanos();
     }
 
     private Stream<Candidate> listCandidates(String host, Properties properties) {

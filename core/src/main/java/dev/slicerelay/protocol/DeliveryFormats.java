@@ -32,8 +32,12 @@ final class DeliveryFormats {
             new MessageFormat<>(
                     10,
                     Commit.class,
-                    (m, output) -> output.writeFields(m.to(), m.officeAbsent()).writeTagged(1, m.repairChunkCount() == 0 ? null : m.repairChunkCount()),
-                    input -> new Commit(input.readPosition(), input.readBoolean(), input.readTagged(1, FieldReader::readInt).orElse(0))),
+                    (m, output) -> output.writeFields(m.to(), m.officeAbsent())
+                            .writeTagged(1, m.repairChunkCount() == 0 ? null : m.repairChunkCount()),
+                    input -> new Commit(
+                            input.readPosition(),
+                            input.readBoolean(),
+                            input.readTagged(1, FieldReader::readInt).orElse(0))),
             new MessageFormat<>(
                     19,
                     NewSchema.class,

@@ -224,9 +224,13 @@ public sealed interface Message {
      * @param repairChunkCount the number of leading chunks that only undo the office's own differences from its slice
      */
     record Commit(Position to, boolean officeAbsent, int repairChunkCount) implements Message {
-        public Commit(Position to) { this(to, false); }
+        public Commit(Position to) {
+            this(to, false);
+        }
 
-        public Commit(Position to, boolean officeAbsent) { this(to, officeAbsent, 0); }
+        public Commit(Position to, boolean officeAbsent) {
+            this(to, officeAbsent, 0);
+        }
     }
 
     /**

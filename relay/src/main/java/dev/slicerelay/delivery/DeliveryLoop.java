@@ -1,7 +1,5 @@
 package dev.slicerelay.delivery;
 
-import java.util.BitSet;
-import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAnswer;
 import dev.slicerelay.delivery.DeliveryState.Idle;
 import dev.slicerelay.delivery.DeliveryState.Stopped;
@@ -9,11 +7,13 @@ import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RecentChanges;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  */
 final class DeliveryLoop {
     private static final long REPAIR_POLL_NANOS = Duration.ofMillis(50).toNanos();
- private static final long SUCCESSOR_POLL_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long SUCCESSOR_POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     private final DeliveryServices services;
     private final DeliveryRuntime runtime;
@@ -180,7 +180,8 @@ final class DeliveryLoop {
             deliverChanges(nowNanos);
         }
         if (machine.isIdle()) {
-            schedulePoll(Math.max(pacer.getPollDelayNanos(nowNanos), auditor.isRepairRequired() ? REPAIR_POLL_NANOS : 0));
+            schedulePoll(
+                    Math.max(pacer.getPollDelayNanos(nowNanos), auditor.isRepairRequired() ? REPAIR_POLL_NANOS : 0));
         }
     }
 
@@ -240,7 +241,10 @@ final class DeliveryLoop {
     }
 
     private boolean canRepairSeparately() {
-        return !hasUnknownTables() && !slice.getSchema().needsMigration() && !slice.isWithheld() && cursor.horizon() >= gate.getResumeHorizon();
+        return !hasUnknownTables()
+                && !slice.getSchema().needsMigration()
+                && !slice.isWithheld()
+                && cursor.horizon() >= gate.getResumeHorizon();
     }
 
     /** Returns false if no repair is due, or if the office must first catch up to a recent horizon. */
@@ -257,7 +261,9 @@ final class DeliveryLoop {
     }
 
     /** Returns whether the office's position does not determine the content of some table. */
-    private boolean hasUnknownTables() { return !positionUsable || !slice.getSchema().findOutdatedTables().isEmpty()
+    private boolean hasUnknownTables() {
+        return !positionUsable
+                || !slice.getSchema().findOutdatedTables().isEmpty()
                 || !limiter.findTablesToCompare(slice.getSchema(), position).isEmpty();
     }
 

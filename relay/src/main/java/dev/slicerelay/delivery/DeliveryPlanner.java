@@ -1,11 +1,11 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.delivery.Reconciliation.Scope;
 import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RecentChanges;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import java.util.Arrays;
@@ -139,8 +139,11 @@ final class DeliveryPlanner {
                 reconciliation.getPhase(),
                 plan);
         transfer.setDiscardedRows(reconciliation.getDiscardedRows());
-        if (reconciliation.isRepair()) { transfer.markAsRepair(); }
-        return new DeliveryWork.Sending(transfer); }
+        if (reconciliation.isRepair()) {
+            transfer.markAsRepair();
+        }
+        return new DeliveryWork.Sending(transfer);
+    }
 
     private DeliveryWork createTransfer(Position from, long transferId, Phase phase, Plan plan) {
         return new DeliveryWork.Sending(new Transfer(ledger, encoder, officeId, from, transferId, phase, plan));

@@ -57,9 +57,12 @@ final class Reconciliation implements AutoCloseable {
         this.officeId = officeId;
         this.from = from;
         builder = ledger.createPlanBuilder();
-        view = scope instanceof Scope.Repair repair ? repair.view() : null; }
+        view = scope instanceof Scope.Repair repair ? repair.view() : null;
+    }
 
-    boolean isRepair() { return scope instanceof Scope.Repair; }
+    boolean isRepair() {
+        return scope instanceof Scope.Repair;
+    }
 
     Ledger getLedger() {
         return ledger;
@@ -88,10 +91,12 @@ final class Reconciliation implements AutoCloseable {
             case Scope.AllTables _ -> Comparison.createFirstQuery(ledger.getSchema(), true);
             case Scope.SomeTables some -> createFirstQuery(some.tables());
             case Scope.Repair repair -> createFirstQuery(repair.tables());
-        }; }
+        };
+    }
 
     private static ComparisonQuery createFirstQuery(BitSet tables) {
-        return new ComparisonQuery(tables.stream().mapToObj(ComparisonQuery.Scope::forTable).toList(), true);
+        return new ComparisonQuery(
+                tables.stream().mapToObj(ComparisonQuery.Scope::forTable).toList(), true);
     }
 
     List<DiscardedRows> getDiscardedRows() {

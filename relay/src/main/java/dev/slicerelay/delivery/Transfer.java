@@ -141,7 +141,9 @@ final class Transfer implements AutoCloseable {
     /** Returns {@link Message.Commit#repairChunkCount}. The transfer must be complete. */
     int countRepairChunks() {
         return isRepair
-                ? (int) cursors.subList(0, cursors.size() - 1).stream().filter(cursor -> cursor.plan() == 0).count()
+                ? (int) cursors.subList(0, cursors.size() - 1).stream()
+                        .filter(cursor -> cursor.plan() == 0)
+                        .count()
                 : 0;
     }
 

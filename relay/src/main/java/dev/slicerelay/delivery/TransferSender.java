@@ -210,7 +210,10 @@ final class TransferSender {
             services.observer().onSchemaCommitted(office.getOfficeId(), schema.hash(), schema.schema());
         }
         lastCommit = new Message.Commit(
-                slice.isWithheld() ? Position.NONE : transfer.getTarget(), transfer.getSlot() == Slices.NOT_FOUND, transfer.countRepairChunks()); link.send(lastCommit);
+                slice.isWithheld() ? Position.NONE : transfer.getTarget(),
+                transfer.getSlot() == Slices.NOT_FOUND,
+                transfer.countRepairChunks());
+        link.send(lastCommit);
         lastCommitNanos = runtime.getNanos();
         machine.enterState(new AwaitingAck(transfer));
     }

@@ -81,9 +81,9 @@ class HostRankingTest {
     }
 
     private static Source openSource(PostgresServer first, PostgresServer second) {
-        // By default, the driver skips a failed host for 10 s.
+
         return Source.open("jdbc:postgresql://127.0.0.1:" + first.getPort() + ",127.0.0.1:" + second.getPort()
-                + "/source?user=postgres&hostRecheckSeconds=0");
+                + "/source?user=postgres");
     }
 
     private static void assertServer(Source source, PostgresServer expected) throws SQLException {

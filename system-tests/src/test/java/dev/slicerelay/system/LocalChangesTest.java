@@ -1,9 +1,9 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.Database;
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -92,9 +92,11 @@ class LocalChangesTest {
         });
         fixture.awaitExactSlices();
 
-        assertThat(office.queryRows("SELECT local_change, value FROM _slicerelay_overwritten_value WHERE column_name = 'name'"))
+        assertThat(office.queryRows(
+                        "SELECT local_change, value FROM _slicerelay_overwritten_value WHERE column_name = 'name'"))
                 .containsExactlyInAnyOrder("edited|edited", "inserted|walk-in");
-        assertThat(office.queryRows("SELECT DISTINCT row_key FROM _slicerelay_overwritten_value")).hasSize(2);
+        assertThat(office.queryRows("SELECT DISTINCT row_key FROM _slicerelay_overwritten_value"))
+                .hasSize(2);
         Polling.waitUntil("status shows the warning", ClusterFixture.TIMEOUT, this::reportsOverwrittenValues);
         office.execute("DELETE FROM _slicerelay_overwritten_value");
         Polling.waitUntil("the warning has ended", ClusterFixture.TIMEOUT, () -> !reportsOverwrittenValues());

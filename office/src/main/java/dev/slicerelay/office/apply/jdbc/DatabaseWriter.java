@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.rows.OverwrittenValues;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
@@ -18,6 +17,7 @@ import dev.slicerelay.office.apply.merge.MergeRequest;
 import dev.slicerelay.office.apply.merge.PageMerger;
 import dev.slicerelay.office.apply.migration.OrphanedTables;
 import dev.slicerelay.office.apply.rows.DeliveredRowReader;
+import dev.slicerelay.office.apply.rows.OverwrittenValues;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
@@ -252,7 +252,10 @@ final class DatabaseWriter implements AutoCloseable {
             runOrInvalidate(() -> dialect.getUserTypes().prepareTypes(local.schema(), schema));
         }
         boolean overwritesRows = OverwrittenValues.overwritesRows(chunks, repairChunkCount);
-        TransactionWork work = new TransactionWork(schema, local, applier -> {
+        TransactionWork work = new TransactionWork(
+                schema,
+                local,
+                applier -> {
                     if (overwritesRows) {
                         applier.saveOverwrittenValues(chunks, repairChunkCount);
                         orphanedTables.requestScan();

@@ -1,11 +1,11 @@
 package dev.slicerelay.office.apply.migration;
 
-import dev.slicerelay.office.apply.rows.OverwrittenValues;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.LocalValues;
+import dev.slicerelay.office.apply.rows.OverwrittenValues;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -68,7 +68,7 @@ public final class OrphanedTables {
                 found.addAll(UnconvertedValues.listWarnings(dialect, schema));
                 found.addAll(new LocalValues(dialect).listWarnings(schema));
                 found.addAll(new OverwrittenValues(dialect).listWarnings());
- warnings = found;
+                warnings = found;
             } finally {
                 dialect.getTransactions().rollbackTransaction();
             }

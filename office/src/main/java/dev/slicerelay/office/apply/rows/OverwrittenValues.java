@@ -110,18 +110,24 @@ public final class OverwrittenValues {
     private void saveEditedColumns(BoundTable table, List<Change> changes) throws SQLException {
         Map<Integer, List<Change>> changesByColumn = new TreeMap<>();
         dialect.getRowStatements()
-                .findMatches(table.getRowLookup(), table.createKeyBatch(changes, change -> change.key), (index, result) -> {
-                    Change change = changes.get(index);
-                    byte[] stored = table.alignAmounts(table.getRowDecoder().mapRow(result), change.image);
-                    table.findChangedColumns(stored, change.getImage()).stream()
-                            .forEach(column -> changesByColumn
-                                    .computeIfAbsent(column, _ -> new ArrayList<>())
-                                    .add(change));
-                });
+                .findMatches(
+                        table.getRowLookup(), table.createKeyBatch(changes, change -> change.key), (index, result) -> {
+                            Change change = changes.get(index);
+                            byte[] stored =
+                                    table.alignAmounts(table.getRowDecoder().mapRow(result), change.image);
+                            table.findChangedColumns(stored, change.getImage()).stream()
+                                    .forEach(column -> changesByColumn
+                                            .computeIfAbsent(column, _ -> new ArrayList<>())
+                                            .add(change));
+                        });
         for (Map.Entry<Integer, List<Change>> edits : changesByColumn.entrySet()) {
             saveColumn(
                     table,
-                    table.getLocal().getColumn(table.getTable().columns().get(edits.getKey()).name()),
+                    table.getLocal()
+                            .getColumn(table.getTable()
+                                    .columns()
+                                    .get(edits.getKey())
+                                    .name()),
                     table.createKeyBatch(edits.getValue(), change -> change.key),
                     "edited");
         }

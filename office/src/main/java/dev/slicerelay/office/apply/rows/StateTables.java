@@ -60,7 +60,8 @@ public final class StateTables {
             session.executeScript("migration-tables");
             session.executeScript("freshness-table");
             new OverwrittenValues(dialect).createTable();
-            session.executeUpdate( "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
+            session.executeUpdate(
+                    "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
                     FORMAT_VERSION,
                     officeId,
                     sourceId);

@@ -88,7 +88,10 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public void runGuarded(List<BoundTable> tables, SqlSession.SqlAction action) throws SQLException {
         guard.createGuards(tables, _ -> List.of());
-        guard.runStatement(-1, () -> { action.run(); return 0; });
+        guard.runStatement(-1, () -> {
+            action.run();
+            return 0;
+        });
         guard.dropGuards();
         hasGuards = false;
         setLargeCache(false);
@@ -193,7 +196,8 @@ final class SqliteRowStatements implements RowStatements {
         for (TableStatement statement : statements) {
             rowCount = guard.runTableStatement(
                     statement.table() == null ? -1 : statement.table().getIndex(),
-                    () -> session.executeUpdate(statement.sql(), statement.parameters().toArray()));
+                    () -> session.executeUpdate(
+                            statement.sql(), statement.parameters().toArray()));
         }
         return rowCount;
     }

@@ -109,7 +109,10 @@ final class SqliteTriggerGuard {
         return runAttempts(() -> beginTableStatement(tableIndex), attempt);
     }
 
-    private int runAttempts(Runnable beginAttempt, ConflictingInserts.Attempt attempt) throws SQLException { try { return conflictingInserts.runStatement(() -> { beginAttempt.run();
+    private int runAttempts(Runnable beginAttempt, ConflictingInserts.Attempt attempt) throws SQLException {
+        try {
+            return conflictingInserts.runStatement(() -> {
+                beginAttempt.run();
                 return attempt.executeUpdate();
             });
         } finally {

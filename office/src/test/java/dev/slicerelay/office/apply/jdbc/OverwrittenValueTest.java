@@ -54,13 +54,20 @@ class OverwrittenValueTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT id, name FROM item ORDER BY id")).containsExactly("1|apple", "2|bean");
         assertThat(office.queryRows(ENTRIES))
-                .containsExactly("item|edited|name|pear", "item|inserted|cost|null", "item|inserted|id|9", "item|inserted|name|local");
+                .containsExactly(
+                        "item|edited|name|pear",
+                        "item|inserted|cost|null",
+                        "item|inserted|id|9",
+                        "item|inserted|name|local");
         assertThat(listWarnings()).singleElement().asString().contains("2 of the rows of table item");
         office.restartOffice();
         assertThat(listWarnings()).hasSize(1);
 
         office.executeSql("DELETE FROM _slicerelay_overwritten_value");
-        Awaitility.await().atMost(Duration.ofSeconds(60)).pollInSameThread().until(() -> listWarnings().isEmpty());
+        Awaitility.await()
+                .atMost(Duration.ofSeconds(60))
+                .pollInSameThread()
+                .until(() -> listWarnings().isEmpty());
     }
 
     @Test
@@ -70,7 +77,8 @@ class OverwrittenValueTest extends OfficeTestBase {
             deliverRepair();
         }
 
-        assertThat(office.queryRows(ENTRIES)).containsExactlyInAnyOrder("item|edited|name|first", "item|edited|name|null");
+        assertThat(office.queryRows(ENTRIES))
+                .containsExactlyInAnyOrder("item|edited|name|first", "item|edited|name|null");
     }
 
     @Test
