@@ -64,6 +64,7 @@ public final class Main {
                 VerifyCommand.class,
                 ConsolePasswordCommand.class,
                 CertificateCommand.class,
+                DeclareCommand.class,
                 AcceptHistoryCommand.class,
                 UninstallCommand.class);
         CommandLine commandLine = new CommandLine(new Main());

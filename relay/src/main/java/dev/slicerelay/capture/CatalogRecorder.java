@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,10 +74,8 @@ public final class CatalogRecorder {
                 recorded = Retries.retryConflicts(limit.timeout(), _ -> {
                     connection.setAutoCommit(false);
                     connection.rollback();
-                    Set<Integer> loadingPids = RestoreSession.listLoadingSessions(connection);
-                    connection.rollback();
                     Sql.executeScript(connection, Sql.getResource(CatalogRecorder.class, "begin-catalog-snapshot.sql"));
-                    return appendState(connection, loadingPids, triggers, unreachedTableListener, compilationListener);
+                    return appendState(connection, triggers, unreachedTableListener, compilationListener);
                 });
             }
         }
@@ -87,7 +84,6 @@ public final class CatalogRecorder {
     /** Returns false if it created triggers instead, which only a later snapshot sees. */
     private static boolean appendState(
             Connection snapshot,
-            Set<Integer> loadingPids,
             Triggers triggers,
             Consumer<List<String>> unreachedTableListener,
             Consumer<CompiledCatalog> compilationListener)
@@ -99,7 +95,8 @@ public final class CatalogRecorder {
         }
         RestoreMarker.requireMarker(snapshot);
         Compilations compilations = Compilations.compileRules(snapshot);
-        RestoreSession.requireNoRestore(snapshot, compilations.getTarget(), rules.bindings(), loadingPids);
+        RestoreGuard.Removals removals = RestoreGuard.checkCatalog(snapshot, compilations, rules.bindings());
+        RestoreGuard.suspendFormat6Tokens(snapshot, compilations.getTarget());
         long[] tableIds = compilations.listRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds, false);
         if (!uncapturedTables.isEmpty()) {
@@ -111,19 +108,14 @@ public final class CatalogRecorder {
         Map<Long, TableFingerprint> previous =
                 latest.map(CatalogState::indexTables).orElse(Map.of());
         Compilation pending = compilations.pending();
-        DeliveryPolicy policy = PauseStore.readPolicy(snapshot);
-        if (pending != null) {
-            // A resume waits for the activation, because the active definition may be the mistake that the pause
-            // withholds.
-            policy = policy.withPausesOf(latest.map(CatalogState::policy).orElse(DeliveryPolicy.UNRESTRICTED))
-                    .withDroppedKeyParentIds(compilations.droppedKeyParentIds());
-        }
+        DeliveryPolicy policy = readPolicy(snapshot, compilations, latest);
         CatalogState state = readState(
                 snapshot,
                 compilations.active(),
                 previous,
                 policy,
-                pending == null ? null : readState(snapshot, pending, previous, policy, null));
+                removals,
+                pending == null ? null : readState(snapshot, pending, previous, policy, null, null));
         List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
         WatchedObjects watched = Sql.queryOneRow(
                 snapshot,
@@ -152,11 +144,23 @@ public final class CatalogRecorder {
         return true;
     }
 
+    private static DeliveryPolicy readPolicy(
+            Connection snapshot, Compilations compilations, Optional<CatalogState> latest) throws SQLException {
+        DeliveryPolicy policy =
+                PauseStore.readPolicy(snapshot).withDeclarations(Declarations.readDeclarations(snapshot));
+        // A resume waits for the activation, because the active definition may be the mistake that the pause withholds.
+        return compilations.pending() == null
+                ? policy
+                : policy.withPausesOf(latest.map(CatalogState::policy).orElse(DeliveryPolicy.UNRESTRICTED))
+                        .withDroppedKeyParentIds(compilations.droppedKeyParentIds());
+    }
+
     private static CatalogState readState(
             Connection snapshot,
             Compilation compilation,
             Map<Long, TableFingerprint> previous,
             DeliveryPolicy policy,
+            RestoreGuard.@Nullable Removals removals,
             @Nullable CatalogState pending)
             throws SQLException {
         return new CatalogState(
@@ -165,6 +169,7 @@ public final class CatalogRecorder {
                 pending == null ? compilation.tablesAwaitingInit() : pending.tablesAwaitingInit(),
                 pending == null ? compilation.columnsAwaitingInit() : pending.columnsAwaitingInit(),
                 policy,
+                removals,
                 pending);
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables in the order of the definition's schema
  * @param columnsAwaitingInit omitted if empty, because relays of release 0.3.0 refuse the field
  * @param policy the policy in the snapshots of these horizons
+ * @param removals null on format 6, and if the pending definition has none
  * @param pending the same facts for the pending definition
  */
 public record CatalogState(
@@ -29,6 +30,7 @@ public record CatalogState(
         List<String> tablesAwaitingInit,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columnsAwaitingInit,
         DeliveryPolicy policy,
+        @JsonInclude(JsonInclude.Include.NON_NULL) RestoreGuard.@Nullable Removals removals,
         @Nullable CatalogState pending) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 

@@ -76,7 +76,7 @@ public interface ChangeSink extends RowSink {
     /** States why the feed cannot advance and what an operator must do. It holds until {@link #confirmCurrent}. */
     void reportBlocked(String reason);
 
-    /** Returns whether the sink pauses every office until the removal of a foreign key is active. */
+    /** Returns whether the sink pauses some office until the removal of a foreign key is active. */
     default boolean isPausedForDroppedKey() {
         return false;
     }

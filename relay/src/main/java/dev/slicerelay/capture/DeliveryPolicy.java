@@ -3,9 +3,12 @@ package dev.slicerelay.capture;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.model.Position;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -14,6 +17,7 @@ import java.util.Set;
  * @param allPaused applies to the offices without an entry in {@code offices}
  * @param maxRemovalPercents the {@code max_removal_percent} of each table that has one, by table id
  * @param droppedKeyParentIds the parent tables of the foreign keys that the active definition follows and the source has dropped
+ * @param declarations omitted if empty, because relays of release 0.3.0 refuse the field
  */
 // Release 0.3.0 stores these properties.
 @JsonIgnoreProperties({"commands", "unvalidatedTableNames"})
@@ -21,7 +25,8 @@ public record DeliveryPolicy(
         boolean allPaused,
         Map<String, OfficePause> offices,
         Map<Long, Double> maxRemovalPercents,
-        Set<Long> droppedKeyParentIds) {
+        Set<Long> droppedKeyParentIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Declaration> declarations) {
     public static final DeliveryPolicy UNRESTRICTED = new DeliveryPolicy(false, Map.of(), Map.of(), Set.of());
     public static final DeliveryPolicy ALL_PAUSED = new DeliveryPolicy(true, Map.of(), Map.of(), Set.of());
 
@@ -31,6 +36,16 @@ public record DeliveryPolicy(
     public DeliveryPolicy {
         // Absent from the states of source schema 4.
         droppedKeyParentIds = requireNonNullElse(droppedKeyParentIds, Set.of());
+        declarations = requireNonNullElse(declarations, List.of());
+    }
+
+    /** Creates a policy without declarations. */
+    public DeliveryPolicy(
+            boolean allPaused,
+            Map<String, OfficePause> offices,
+            Map<Long, Double> maxRemovalPercents,
+            Set<Long> droppedKeyParentIds) {
+        this(allPaused, offices, maxRemovalPercents, droppedKeyParentIds, List.of());
     }
 
     /**
@@ -83,11 +98,26 @@ public record DeliveryPolicy(
         pauses.replaceAll(
                 (officeId, _) -> other.getPause(officeId).paused() ? other.getPause(officeId) : getPause(officeId));
         return new DeliveryPolicy(
-                allPaused || other.allPaused, Map.copyOf(pauses), maxRemovalPercents, droppedKeyParentIds);
+                allPaused || other.allPaused,
+                Map.copyOf(pauses),
+                maxRemovalPercents,
+                droppedKeyParentIds,
+                declarations);
     }
 
     DeliveryPolicy withDroppedKeyParentIds(Set<Long> tableIds) {
-        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds);
+        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds, declarations);
+    }
+
+    DeliveryPolicy withDeclarations(List<Declaration> next) {
+        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, droppedKeyParentIds, next);
+    }
+
+    public Optional<Declaration> findDeclaration(String kind, String subject) {
+        return declarations.stream()
+                .filter(declaration ->
+                        declaration.kind().equals(kind) && declaration.subject().equals(subject))
+                .findAny();
     }
 
     public OfficePause getPause(String officeId) {

@@ -43,13 +43,13 @@ public final class Installer {
             Compilation compilation = compiled.compilation();
             Publications.requireUnpublished(connection);
             impactCheck.accept(RulesImpact.readImpact(connection, compilation));
-            // A restored dump of an older schema is migrated too, because accept-history needs the current one.
             if (SourceSchema.readVersion(connection) == SourceFormat.V6.getVersion()
                     && Installation.findRules(connection).isPresent()
                     && !Installation.hasNewOrigin(connection)) {
                 // The raise keeps the identities of format 6, which must then be current.
                 OfficeTracking.tryTrackPresent(source);
             }
+            // A restored dump of an older schema is migrated too, because accept-history needs format 6 or later.
             SourceSchema.migrateSchema(connection, LOCK_RETRY_TIMEOUT);
             // The dry run of accept-history cannot compile bindings of version 1.
             if (Installation.hasNewOrigin(connection)
@@ -69,6 +69,9 @@ public final class Installer {
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
             boolean replacesRestoredRules = Sql.queryOneRow(
                     connection, Sql.getResource(Installer.class, "has-lost-rules.sql"), row -> row.getBoolean(1));
+            if (Installation.findRules(connection).isPresent() && takesTablesFromOffices(compilation)) {
+                Declarations.storeDeclaration(connection, Declaration.MIGRATION, "", "{}");
+            }
             storeRules(connection, compiled, replacesRestoredRules);
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             if (Activation.activateWithoutRelays(connection)) {
@@ -122,6 +125,12 @@ public final class Installer {
 
     private static void createRestoreMarker(Connection connection) throws SQLException {
         Retries.retryConflicts(LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, RestoreMarker.CREATION_SCRIPT));
+    }
+
+    private boolean takesTablesFromOffices(Compilation compilation) throws SQLException {
+        try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
+            return !RestoreGuard.findLostTables(snapshot, compilation).isEmpty();
+        }
     }
 
     /** The active definition keeps its triggers while another is pending. */

@@ -14,8 +14,9 @@ import java.util.stream.Collectors;
  * A change of the rules or the foreign keys that is not active yet.
  *
  * @param relays those that are preparing it now
+ * @param awaitedTables those that it takes from the offices, and for which it awaits a {@link Declaration#MIGRATION}
  */
-public record PendingDefinition(long ageMillis, List<RelayProgress> relays) {
+public record PendingDefinition(long ageMillis, List<RelayProgress> relays, List<String> awaitedTables) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     /** A relay that is current reports on a new definition within this time. */
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
@@ -31,12 +32,14 @@ public record PendingDefinition(long ageMillis, List<RelayProgress> relays) {
                         row.getLong(1),
                         row.getString(2) == null
                                 ? List.of()
-                                : List.of(new RelayProgress(row.getString(2), row.getBoolean(3), row.getString(4)))));
+                                : List.of(new RelayProgress(row.getString(2), row.getBoolean(3), row.getString(4))),
+                        List.of((String[]) row.getArray(5).getArray())));
         return rows.stream()
                 .findFirst()
                 .map(first -> new PendingDefinition(
                         first.ageMillis,
-                        rows.stream().flatMap(row -> row.relays.stream()).toList()));
+                        rows.stream().flatMap(row -> row.relays.stream()).toList(),
+                        first.awaitedTables));
     }
 
     /** Returns the policy that relays follow, which lacks a resume while a definition is pending. */
@@ -65,6 +68,9 @@ public record PendingDefinition(long ageMillis, List<RelayProgress> relays) {
 
     /** Returns one line for an operator. */
     public String formatProgress() {
+        if (!awaitedTables.isEmpty()) {
+            return "A change of the schema is pending: " + RestoreGuard.describeWait(awaitedTables) + ".";
+        }
         return "A change of the rules or the schema is pending. "
                 + (relays.isEmpty()
                         ? "No relay is preparing it yet."
@@ -79,6 +85,7 @@ public record PendingDefinition(long ageMillis, List<RelayProgress> relays) {
                 ageMillis,
                 relays.stream()
                         .map(relay -> new RelayProgress(relay.address(), relay.prepared(), replacement))
-                        .toList());
+                        .toList(),
+                awaitedTables);
     }
 }

@@ -6,7 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /**
- * Distinguishes a restore with {@code --clean} from a migration. Such a restore drops one object in each transaction, and it drops
+ * Distinguishes a restore with {@code --clean} from a migration, if its dump has the schema {@code slicerelay}. Such a restore drops one object in each transaction, and it drops
  * policies before any foreign key, trigger or table. The marker is a policy in the schema {@code slicerelay}, so it is missing in
  * every catalog that the restore has partly dropped.
  */
@@ -16,7 +16,7 @@ final class RestoreMarker {
 
     private RestoreMarker() {}
 
-    static boolean hasMarker(Connection connection) throws SQLException {
+    private static boolean hasMarker(Connection connection) throws SQLException {
         return Sql.queryOneRow(
                 connection, Sql.getResource(RestoreMarker.class, "has-restore-marker.sql"), row -> row.getBoolean(1));
     }

@@ -2,7 +2,6 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -71,9 +70,10 @@ public record SourceStatus(
             Installation.requireSameOrigin(snapshot);
             RestoreMarker.requireMarker(snapshot);
             Installation.StoredRules rules = Installation.readRules(snapshot);
-            Compilation target = rules.compileRules(snapshot);
-            RestoreSession.requireNoKnownRestore(snapshot, target, rules.bindings());
-            List<String> tables = Triggers.findUncapturedTables(snapshot, target.getRelationIds());
+            Compilations compilations = Compilations.compileRules(snapshot);
+            var _ = RestoreGuard.checkCatalog(snapshot, compilations, rules.bindings());
+            List<String> tables = Triggers.findUncapturedTables(
+                    snapshot, compilations.getTarget().getRelationIds());
             return tables.isEmpty()
                     ? null
                     : "the capture trigger of " + String.join(", ", tables)

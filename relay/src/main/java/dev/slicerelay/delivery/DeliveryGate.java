@@ -15,7 +15,7 @@ final class DeliveryGate {
 
     DeliveryGate(String officeId, Supplier<PolicyState> policyState, Grant grant) {
         this.officeId = officeId;
-        this.policyState = policyState;
+        this.policyState = () -> policyState.get().selectOffice(officeId);
         this.grant = grant;
     }
 

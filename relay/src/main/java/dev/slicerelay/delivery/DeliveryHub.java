@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The sessions of one relay, and this package's entry point for capture, transport and operators. Thread-safe. */
 public final class DeliveryHub implements SessionAcceptor {
@@ -107,9 +109,9 @@ public final class DeliveryHub implements SessionAcceptor {
         loopFactory.setPolicy(policy, headHorizon);
     }
 
-    /** As a pause of all offices, except that a transfer which has begun may finish. Called by the capture thread. */
-    public void setHeadWithheld(boolean isWithheld, long headHorizon) {
-        loopFactory.setHeadWithheld(isWithheld, headHorizon);
+    /** As a pause of {@code offices}, or of none if that is null, except that a transfer which has begun may finish. Called by the capture thread. */
+    public void setHeadWithheld(@Nullable Predicate<String> offices, long headHorizon) {
+        loopFactory.setHeadWithheld(offices, headHorizon);
     }
 
     /** Wakes the sessions that wait for a new horizon. */

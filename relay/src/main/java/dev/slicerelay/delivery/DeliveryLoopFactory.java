@@ -2,6 +2,8 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.ledger.Ledger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the delivery loop of an admitted office to the collaborators that all sessions share. Thread-safe. */
 final class DeliveryLoopFactory {
@@ -34,9 +36,9 @@ final class DeliveryLoopFactory {
         policyState = previous.withPolicy(next, horizon);
     }
 
-    void setHeadWithheld(boolean isWithheld, long horizon) {
+    void setHeadWithheld(@Nullable Predicate<String> offices, long horizon) {
         PolicyState previous = policyState;
-        policyState = previous.withHeadWithheld(isWithheld, horizon);
+        policyState = previous.withHeadWithheld(offices, horizon);
     }
 
     /** The horizons of the next ledger may be those of a restored source. */

@@ -1,12 +1,16 @@
 package dev.slicerelay.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.capture.DeliveryPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's {@link DeliveryPolicy}, and the horizon at which each office was last resumed. A busy session may see no part of a
@@ -23,10 +27,23 @@ record PolicyState(
     private static final int MAX_RANGE_COUNT = 1024;
 
     /** No plan may end between these two horizons, exclusive. {@code end} is {@link Long#MAX_VALUE} while the head is withheld. */
-    record WithheldRange(long start, long end) {}
+    record WithheldRange(long start, long end, Predicate<String> concernsOffice) {}
 
     static PolicyState fromPolicy(DeliveryPolicy policy) {
         return new PolicyState(policy, 0, Map.of(), List.of());
+    }
+
+    /** Returns this state with only the ranges that are withheld from {@code officeId}. */
+    PolicyState selectOffice(String officeId) {
+        return withheldRanges.isEmpty()
+                ? this
+                : new PolicyState(
+                        policy,
+                        defaultResumeHorizon,
+                        resumeHorizons,
+                        withheldRanges.stream()
+                                .filter(range -> range.concernsOffice().test(officeId))
+                                .toList());
     }
 
     boolean isHeadWithheld() {
@@ -43,18 +60,20 @@ record PolicyState(
                 && withheldRanges.stream().anyMatch(range -> range.start() < horizon && horizon < range.end());
     }
 
-    PolicyState withHeadWithheld(boolean isWithheld, long horizon) {
-        if (isWithheld == isHeadWithheld()) {
+    /** Withholds the horizons after {@code horizon} from {@code offices}, which include those of the previous call, or from none if null. */
+    PolicyState withHeadWithheld(@Nullable Predicate<String> offices, long horizon) {
+        if (offices == null && !isHeadWithheld()) {
             return this;
         }
         List<WithheldRange> ranges = new ArrayList<>(withheldRanges);
-        WithheldRange latest = isWithheld
-                ? new WithheldRange(horizon, Long.MAX_VALUE)
-                : new WithheldRange(ranges.removeLast().start(), horizon);
-        ranges.add(latest);
+        WithheldRange open = isHeadWithheld() ? ranges.removeLast() : null;
+        ranges.add(
+                offices == null
+                        ? new WithheldRange(requireNonNull(open).start(), horizon, open.concernsOffice())
+                        : new WithheldRange(open == null ? horizon : open.start(), Long.MAX_VALUE, offices));
         if (ranges.size() > MAX_RANGE_COUNT) {
             long start = ranges.removeFirst().start();
-            ranges.set(0, new WithheldRange(start, ranges.getFirst().end()));
+            ranges.set(0, new WithheldRange(start, ranges.getFirst().end(), _ -> true));
         }
         return new PolicyState(policy, defaultResumeHorizon, resumeHorizons, List.copyOf(ranges));
     }

@@ -235,7 +235,7 @@ final class Preparation implements AutoCloseable {
         boolean isPrepared = phase == Phase.PREPARED;
         String progress = formatProgress()
                 + (sink.isPausedForDroppedKey()
-                        ? "; deliveries wait for the switch, because a dropped foreign key would bring rows"
+                        ? "; deliveries wait for the switch at the offices to which a dropped foreign key would bring rows"
                         : "");
         FeedSource.Peers peers = source.reportPreparation(definition.id(), isPrepared, progress);
         long timeoutNanos = Math.max(MIN_ACTIVATION_TIMEOUT_NANOS, phaseStartNanos - startNanos);

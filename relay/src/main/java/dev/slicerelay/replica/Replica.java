@@ -265,7 +265,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private void publishPolicy() {
         long horizon = requireNonNull(store).ledger().getHead().horizon();
         hub.setPolicy(droppedKeyGuard.getPolicy(), horizon);
-        hub.setHeadWithheld(droppedKeyGuard.isPausing(), horizon);
+        hub.setHeadWithheld(droppedKeyGuard.findPausedOffices(requireNonNull(sliceStore)), horizon);
     }
 
     @Override

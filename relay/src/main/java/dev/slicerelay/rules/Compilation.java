@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -52,29 +52,20 @@ public record Compilation(
                                 && Set.copyOf(key.childColumnIds()).equals(Set.copyOf(other.childColumnIds()))));
     }
 
-    /**
-     * Returns whether the offices table, and with it more than half of several captured tables, has no relation of {@code otherBindings}.
-     * A restore leaves the tables that are newer than its dump.
-     */
-    public boolean replacesMostTablesOf(String otherBindings) {
-        List<Long> newIds = listNewRelationIds(otherBindings);
-        return newIds.size() > Math.max(1, identities.size() / 2)
-                && newIds.contains(identities.get(definition.officesTable()).relationId());
+    /** Returns, by its own object id, that of the relation which each captured table had in {@code otherBindings}, if that is another. */
+    public Map<Long, Long> findReplacedRelations(String otherBindings) {
+        Map<Long, Long> replacedIds = new TreeMap<>();
+        for (TableIdentity earlier : Bindings.parseJson(otherBindings).identities()) {
+            identities.stream()
+                    .filter(table -> table.id() == earlier.id() && table.relationId() != earlier.relationId())
+                    .forEach(table -> replacedIds.put(table.relationId(), earlier.relationId()));
+        }
+        return replacedIds;
     }
 
-    /** Returns the object ids of the captured tables that {@code otherBindings} do not know. */
-    public List<Long> listNewRelationIds(String otherBindings) {
-        Set<Long> others = listRelationIds(otherBindings);
-        return identities.stream()
-                .map(TableIdentity::relationId)
-                .filter(id -> !others.contains(id))
-                .toList();
-    }
-
-    /** Returns whether every captured table has a relation of {@code otherBindings}. */
-    public boolean hasOnlyRelationsOf(String otherBindings) {
-        Set<Long> others = listRelationIds(otherBindings);
-        return identities.stream().allMatch(table -> others.contains(table.relationId()));
+    /** Returns whether only init can continue from {@code bindings}, because their release recorded no approval. */
+    public static boolean lacksApprovedTables(String bindings) {
+        return Bindings.parseJson(bindings).approvedTableIds().isEmpty();
     }
 
     /** Returns {@code bindings} in the latest format, which only init may store. */
@@ -91,29 +82,6 @@ public record Compilation(
                         .flatMap(approval -> approval.futureNames().stream())
                         .map(name -> table.name() + "." + name))
                 .toList();
-    }
-
-    /** Returns whether only init can continue from {@code bindings}, because their release recorded no approval. */
-    public static boolean lacksApprovedTables(String bindings) {
-        return Bindings.parseJson(bindings).approvedTableIds().isEmpty();
-    }
-
-    /** Returns the object ids of the tables that {@code bindings} know. */
-    public static Set<Long> listRelationIds(String bindings) {
-        return Bindings.parseJson(bindings).identities().stream()
-                .map(TableIdentity::relationId)
-                .collect(Collectors.toSet());
-    }
-
-    /** Returns the object ids of the captured relations that have a followed constraint in {@code otherBindings}. */
-    public long[] listReferencingRelationIds(String otherBindings) {
-        Bindings other = Bindings.parseJson(otherBindings);
-        return other.identities().stream()
-                .filter(table ->
-                        other.references().stream().anyMatch(key -> !key.declared() && key.childId() == table.id()))
-                .mapToLong(TableIdentity::relationId)
-                .filter(relationId -> identities.stream().anyMatch(table -> table.relationId() == relationId))
-                .toArray();
     }
 
     /** Returns the object id of each table of the definition's schema. */

@@ -18,7 +18,8 @@ public final class Migrations {
             new Migration(6, "security"),
             new Migration(6, "state"),
             new Migration(6, "offices"),
-            new Migration(7, "control"));
+            new Migration(7, "control"),
+            new Migration(7, "declarations"));
 
     private Migrations() {}
 

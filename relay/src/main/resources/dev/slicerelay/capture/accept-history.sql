@@ -10,6 +10,10 @@ BEGIN
     IF to_regclass('slicerelay.security') IS NOT NULL THEN
         UPDATE slicerelay.security SET restore_request = gen_random_uuid(), restore_pending = false, revision = DEFAULT;
     END IF;
+    -- The restored schema may lack a foreign key.
+    IF (SELECT format_version >= 7 FROM slicerelay.installation) THEN
+        PERFORM slicerelay.declare_migration();
+    END IF;
     -- After a dump and restore, the stored transaction ids and object ids belong to another cluster.
     IF (SELECT origin <> slicerelay.get_origin() FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) THEN
         SET LOCAL lock_timeout = '200ms';

@@ -57,3 +57,13 @@ SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
     SELECT relation, convert_to(old_row, getdatabaseencoding()), convert_to(new_row, getdatabaseencoding())
     FROM slicerelay.read_batch(earlier, later) WHERE relation = ANY (relations)
 $$;
+
+-- States an operator's intent. It takes effect with the commit of its transaction, and locks no row that a relay or another command needs.
+CREATE OR REPLACE FUNCTION slicerelay.declare(kind text, subject text, value jsonb) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO slicerelay.declaration VALUES ($1, $2, $3) ON CONFLICT ON CONSTRAINT declaration_pkey DO UPDATE SET value = $3, id = DEFAULT
+$$;
+
+-- Declares that the changes of the catalog up to this transaction's commit are a migration, and not a restore.
+CREATE OR REPLACE FUNCTION slicerelay.declare_migration() RETURNS void LANGUAGE sql AS $$
+    SELECT slicerelay.declare('migration', '', '{}')
+$$;

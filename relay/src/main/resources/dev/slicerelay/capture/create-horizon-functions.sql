@@ -39,7 +39,7 @@ CREATE OR REPLACE FUNCTION slicerelay.get_superseded_micros() RETURNS bigint LAN
             AND NOT EXISTS (SELECT FROM slicerelay.epoch WHERE follows_clock_reset AND NOT superseded)), 0)
 $$;
 
--- Changes with every write to a catalog row that describes the given objects, with the rules and pauses, and with each run of the
+-- Changes with every write to a catalog row that describes the given objects, with the rules, pauses and declarations, and with each run of the
 -- server. VACUUM and ANALYZE update pg_class in place, which keeps xmin. STABLE makes it use the caller's snapshot.
 -- It also changes when a relation takes one of vacant_names, or the schema of such a relation is renamed.
 CREATE OR REPLACE FUNCTION slicerelay.compute_checksum(relations oid[], types oid[], vacant_names name[])
@@ -65,6 +65,7 @@ BEGIN
             UNION ALL SELECT unnest(ARRAY[t.xmin, (SELECT xmin FROM pg_namespace WHERE oid = typnamespace)])
                 FROM pg_type t WHERE oid = ANY (types)
             UNION ALL (SELECT xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY enumtypid, enumsortorder)
+            UNION ALL (SELECT xmin FROM slicerelay.declaration ORDER BY kind, subject)
         ), hash_record_extended(ROW(rules_revision, pause_revision, tableoid, pg_postmaster_start_time(),
             (SELECT oid FROM pg_database WHERE datname = current_database())), 0))
         FROM slicerelay.installation WHERE singleton

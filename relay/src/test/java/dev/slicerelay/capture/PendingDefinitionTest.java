@@ -73,7 +73,8 @@ class PendingDefinitionTest {
     void activeDefinitionKeepsItsForeignKeysAndFollowsColumns() throws SQLException {
         TestFeed.installRules(database, NEW_RULES);
         awaitProgress("computing slices, 50%");
-        database.execute("ALTER TABLE price DROP CONSTRAINT product_key, ADD brand_id integer REFERENCES brand;"
+        database.execute("SELECT slicerelay.declare_migration();"
+                + " ALTER TABLE price DROP CONSTRAINT product_key, ADD brand_id integer REFERENCES brand;"
                 + " UPDATE price SET brand_id = 1; INSERT INTO product VALUES (2)");
         feed.awaitConfirmation();
         assertThat(feed.getRows("price")).containsExactly("1|1|1");

@@ -53,7 +53,8 @@ final class LocalAdditionsTest {
 
     private void checkRowsThatLeaveAndReturn() {
         deliverSql(
-                "ALTER TABLE price DROP CONSTRAINT priced; TRUNCATE price; ALTER TABLE product DROP CONSTRAINT supplied");
+                "SELECT slicerelay.declare_migration(); "
+                        + "ALTER TABLE price DROP CONSTRAINT priced; TRUNCATE price; ALTER TABLE product DROP CONSTRAINT supplied");
         assertRows("SELECT id FROM product UNION ALL SELECT id FROM price");
         deliverSql("""
                 ALTER TABLE price ADD CONSTRAINT priced FOREIGN KEY (product_id) REFERENCES product;

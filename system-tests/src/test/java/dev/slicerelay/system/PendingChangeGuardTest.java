@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What offices must not receive while a change of the rules or the schema is pending or incomplete. */
 final class PendingChangeGuardTest {
     private static final String RULES = "offices: branch\nrules:\n  - {table: customer, office_column: branch_id}\n";
-    private static final String DROP_KEY = "ALTER TABLE customer DROP CONSTRAINT list_key;";
+    private static final String DROP_KEY =
+            "SELECT slicerelay.declare_migration(); ALTER TABLE customer DROP CONSTRAINT list_key;";
     private static final String CONVERT_VALUES =
             "UPDATE customer SET list_id = l.id FROM price_list l WHERE l.number = list_id;";
     private static final String ADD_KEY = "ALTER TABLE customer ADD FOREIGN KEY (list_id) REFERENCES price_list (id);";
@@ -88,6 +89,26 @@ final class PendingChangeGuardTest {
     }
 
     @Test
+    void onlyOfficesThatWouldGainParentWaitForDeclaration() {
+        Database other = cluster.startOffice("2", DatabaseKind.SQLITE).getDatabase();
+        fixture.awaitExactSlices();
+        source.execute("ALTER TABLE customer DROP CONSTRAINT list_key");
+        awaitStatusText("slicerelay declare migration");
+
+        source.execute("UPDATE customer SET name = 'Eve', list_id = 2");
+
+        Polling.waitUntil(
+                "deliveries to office 2 continue",
+                ClusterFixture.TIMEOUT,
+                () -> other.queryRows("SELECT name FROM customer").contains("Eve"));
+        assertWaitTimesOut("2s");
+        assertThat(office.queryRows("SELECT name FROM customer")).containsExactly("Ada");
+        cluster.runHelperCommand("declare", "migration").requireSuccess();
+        fixture.awaitExactSlices();
+        assertThat(office.queryRows("SELECT label FROM received_list")).isEmpty();
+    }
+
+    @Test
     void droppedKeyBringsNoRenumberedParent() {
         ActivationTest.suppressActivation(source);
 
@@ -102,7 +123,7 @@ final class PendingChangeGuardTest {
 
     @Test
     void restoreOfAllTablesAwaitsAcceptHistory() {
-        fixture.allowWarning("every captured table was replaced");
+        fixture.allowWarning("dropped and created again");
         Path dumpFile = cluster.getDirectory().resolve("source.dump");
         runProgram("pg_dump", "--format=custom", "--table=public.*", "--file=" + dumpFile)
                 .requireSuccess();
@@ -175,7 +196,6 @@ final class PendingChangeGuardTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void killedRestoreWithoutMarkerRemovesNothing(boolean isConfirmed) throws SQLException {
-        fixture.allowWarning("a restore has begun");
         Path dumpFile = cluster.getDirectory().resolve("source.dump");
         runProgram("pg_dump", "--format=custom", "--schema=public", "--file=" + dumpFile)
                 .requireSuccess();
@@ -186,7 +206,7 @@ final class PendingChangeGuardTest {
             Polling.waitUntil(
                     "status reports the restore",
                     ClusterFixture.TIMEOUT,
-                    () -> cluster.runHelperCommand("status").stdout().contains("a restore has begun"));
+                    () -> cluster.runHelperCommand("status").stdout().contains("slicerelay declare migration"));
             source.execute(
                     "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'pg_restore' AND datname = current_database()");
             assertThat(restore.join().exitStatus()).isNotZero();
@@ -196,7 +216,7 @@ final class PendingChangeGuardTest {
         assertThat(office.queryRows("SELECT label FROM price_list")).containsExactly("own");
 
         if (isConfirmed) {
-            fixture.installRules(RULES, "--allow-removal");
+            cluster.runHelperCommand("declare", "migration").requireSuccess();
         } else {
             source.execute(
                     "ALTER TABLE customer ADD FOREIGN KEY (list_id) REFERENCES price_list (number), ADD FOREIGN KEY (branch_id) REFERENCES branch");
@@ -236,15 +256,6 @@ final class PendingChangeGuardTest {
             fixture.awaitExactSlices();
         }
         truncation.join();
-    }
-
-    @Test
-    void keyDroppedBesideIdleRestoreIsDelivered() throws SQLException {
-        try (Connection _ = fixture.beginTransaction("SET application_name = 'pg_restore'")) {
-            fixture.commitSql(DROP_KEY + "UPDATE customer SET name = 'Eve'");
-
-            fixture.awaitExactSlices();
-        }
     }
 
     @Test

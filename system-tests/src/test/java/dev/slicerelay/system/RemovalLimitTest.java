@@ -55,7 +55,8 @@ final class RemovalLimitTest {
                 "price",
                 94,
                 100);
-        checkRefusal("ALTER TABLE price DROP CONSTRAINT priced", "product", 2, 2);
+        checkRefusal(
+                "SELECT slicerelay.declare_migration(); ALTER TABLE price DROP CONSTRAINT priced", "product", 2, 2);
         checkRefusal("DROP TABLE unit CASCADE", "unit", 3, 3);
 
         fixture.commitSql("ALTER TABLE price ADD note text");

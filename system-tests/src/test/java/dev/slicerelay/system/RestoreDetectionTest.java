@@ -3,21 +3,18 @@ package dev.slicerelay.system;
 import static dev.slicerelay.system.OptionalPrograms.runClientProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.capture.Activation;
 import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
-import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
-import dev.slicerelay.testkit.KnownIssue;
-import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
-import dev.slicerelay.testkit.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,12 +23,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Whether a dropped foreign key is attributed to a restore whose dump lacks the schema {@code slicerelay}. No relay runs, so each test
- * decides when the catalog is read.
+ * Which changes of the catalog wait for an operator, because a restore whose dump lacks the schema {@code slicerelay} makes them too. No relay
+ * runs, so each test decides when the catalog is read.
  */
 class RestoreDetectionTest {
-    private static final String DROP_KEY = "ALTER TABLE customer DROP CONSTRAINT branch_key";
-    private static final String REFUSAL = "a restore has begun";
+    private static final String DROP_KEY = "ALTER TABLE customer DROP CONSTRAINT list_key;";
+    private static final String DECLARATION = "run \"slicerelay declare migration\"";
+    private static final String RECREATE_TABLES = """
+            CREATE TEMPORARY TABLE saved AS TABLE branch; DROP TABLE customer, branch;
+            CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch SELECT id FROM saved;
+            CREATE TABLE customer (id int PRIMARY KEY, branch_id int REFERENCES branch, list_id int REFERENCES price_list);""";
 
     private final OwnedSource source = OwnedSource.create(PostgresServer.getShared());
     private final Database owner = source.getOwnerAccess();
@@ -39,120 +40,107 @@ class RestoreDetectionTest {
     private Path dumpFile;
 
     @BeforeEach
-    void installRules(@TempDir Path directory) {
+    void installRules(@TempDir Path directory) throws SQLException {
         dumpFile = directory.resolve("source.dump");
         owner.execute("""
-                ALTER TABLE customer ADD CONSTRAINT branch_key FOREIGN KEY (branch_id) REFERENCES branch;
-                CREATE TABLE archive (id int PRIMARY KEY, parent_id int REFERENCES archive)""");
+                CREATE TABLE price_list (id int PRIMARY KEY);
+                ALTER TABLE customer ADD list_id int CONSTRAINT list_key REFERENCES price_list,
+                    ADD other_list_id int CONSTRAINT other_key REFERENCES price_list""");
         source.runInit().requireSuccess();
+        owner.execute("ALTER TABLE customer DROP CONSTRAINT other_key");
+        assertThat(activateChanges())
+                .as("a key whose table stays needs no command")
+                .isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void loadOfOtherTableDelaysNoMigration(boolean hidesQuery) throws SQLException {
-        createDump("--format=custom", "--table=archive");
-        CompletableFuture<CommandResult> restore;
-        try (Connection _ = lockArchive("SHARE")) {
-            restore = startBlockedProgram(
-                    hidesQuery ? superuser : owner, "pg_restore", "--data-only", dumpFile.toString());
-            owner.execute(DROP_KEY);
+    @ValueSource(strings = {"declare", "init", "keys"})
+    void scriptThatEndsAfterForeignKeysRemovesNoTable(String ending) throws SQLException, IOException {
+        createDump("--clean", "--schema=public");
+        String script = Files.readString(dumpFile);
+        Files.writeString(dumpFile, script.substring(0, script.indexOf("DROP TRIGGER")));
+        runClientProgram(owner, "psql", "--no-psqlrc", "--file=" + dumpFile).requireSuccess();
 
-            assertThat(tryAppendHorizon()).isEmpty();
+        assertThat(activateChanges()).contains("takes table price_list from every office", DECLARATION);
+        assertThat(OwnedSource.runCommand(owner, "status").stdout()).contains(DECLARATION);
+
+        switch (ending) {
+            case "declare" ->
+                OwnedSource.runCommand(owner, "declare", "migration").requireSuccess();
+            case "init" -> source.runInit().requireSuccess();
+            default -> owner.execute("ALTER TABLE customer ADD FOREIGN KEY (list_id) REFERENCES price_list");
         }
-        restore.join().requireSuccess();
+        assertThat(activateChanges()).isEmpty();
     }
 
+    /** The order of the script is the evidence by which other removals need no command. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void cleanRestoreOfOtherTableNeedsNoInit(boolean hidesQuery) throws SQLException {
-        createDump("--format=custom", "--table=archive");
-        CompletableFuture<CommandResult> restore;
-        try (Connection _ = lockArchive("ACCESS SHARE")) {
-            restore = startBlockedProgram(hidesQuery ? superuser : owner, "pg_restore", "--clean", dumpFile.toString());
-            owner.execute(DROP_KEY);
-            assertThat(tryAppendHorizon()).contains(REFUSAL);
-        }
-        restore.join().requireSuccess();
+    @ValueSource(ints = {2, 3, 4})
+    void scriptThatEndsAmongForeignKeysRemovesNoTable(int droppedCount) throws SQLException, IOException {
+        owner.execute("""
+                ALTER TABLE branch ADD parent_id int CONSTRAINT z_key REFERENCES branch;
+                ALTER TABLE price_list ADD base_id int CONSTRAINT "M_key" REFERENCES price_list;
+                ALTER TABLE customer ADD CONSTRAINT a_key FOREIGN KEY (branch_id) REFERENCES branch""");
+        source.runInit().requireSuccess();
+        createDump("--clean", "--schema=public");
 
-        assertThat(tryAppendHorizon()).isEmpty();
+        Files.readAllLines(dumpFile).stream()
+                .filter(line -> line.contains("DROP CONSTRAINT"))
+                .limit(droppedCount)
+                .forEach(owner::execute);
+
+        assertThat(activateChanges()).contains("price_list from every office");
     }
 
     @Test
-    void restoreByRoleWithoutCapturedTableDelaysNoMigration() throws SQLException {
-        createDump("--format=custom", "--table=archive");
-        Database archivist = source.createRole("archivist", "");
-        String role = source.getRoleName("archivist");
-        superuser.execute("GRANT CREATE ON SCHEMA public TO " + role + "; ALTER TABLE archive OWNER TO " + role
-                + "; GRANT SELECT ON archive TO " + source.name());
-        CompletableFuture<CommandResult> restore;
-        try (Connection _ = lockArchive("ACCESS SHARE")) {
-            restore = startBlockedProgram(archivist, "pg_restore", "--clean", "--no-owner", dumpFile.toString());
-            owner.execute(DROP_KEY);
+    void keyThatNoRestoreDropsFirstNeedsNoCommand() throws SQLException {
+        owner.execute("ALTER TABLE customer ADD CONSTRAINT z_key FOREIGN KEY (branch_id) REFERENCES branch");
+        assertThat(activateChanges()).isEmpty();
 
-            assertThat(tryAppendHorizon()).isEmpty();
-        }
-        restore.join().requireSuccess();
+        owner.execute(DROP_KEY);
+
+        assertThat(activateChanges()).isEmpty();
     }
 
     @Test
-    void killedRestoreOfOtherTableIsTakenForRestoreOfCapturedTable() throws SQLException {
-        createDump("--format=custom", "--table=archive");
-        try (Connection _ = lockArchive("ACCESS SHARE")) {
-            CompletableFuture<CommandResult> restore =
-                    startBlockedProgram(owner, "pg_restore", "--clean", dumpFile.toString());
-            owner.execute(DROP_KEY);
-            assertThat(tryAppendHorizon()).contains(REFUSAL);
-            killBlockedProgram(restore);
-        }
-
-        String refusal = tryAppendHorizon();
-
-        KnownIssue.expectFailure(
-                "A foreign key that is dropped beside pg_restore",
-                () -> assertThat(refusal).isEmpty());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void interruptedRestoreNeedsInit(boolean hidesQuery) throws SQLException {
-        createDump("--format=custom", "--schema=public");
-
-        assertInterruptionNeedsInit(hidesQuery ? superuser : owner, "pg_restore", "--clean", dumpFile.toString());
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"--format=plain", "--if-exists"})
-    void interruptedScriptNeedsInit(String option) throws SQLException {
-        createDump("--clean", "--schema=public", option);
-
-        assertInterruptionNeedsInit(owner, "psql", "--no-psqlrc", "--file=" + dumpFile);
-    }
-
-    @Test
-    void unobservedRestoreThatFailsAtPrimaryKeyNeedsInit() throws SQLException {
+    void restoreThatFailsAtPrimaryKeyRemovesNoTable() throws SQLException {
         createDump("--format=custom", "--schema=public");
         owner.execute("CREATE TABLE later (customer_id int REFERENCES customer)");
 
         assertThat(runClientProgram(superuser, "pg_restore", "--clean", "--exit-on-error", dumpFile.toString())
                         .stderr())
                 .contains("customer_pkey");
-        awaitRestoreSessions("true", 0);
 
-        assertRefusedUntilInit();
+        assertThat(activateChanges()).contains(DECLARATION);
+        assertThat(OwnedSource.runCommand(owner, "status").stdout()).contains(DECLARATION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE customer DROP list_id",
+                "DROP TABLE price_list CASCADE",
+                DROP_KEY + "ALTER TABLE customer ALTER list_id TYPE text",
+                DROP_KEY + "ALTER TABLE customer ADD FOREIGN KEY (list_id) REFERENCES price_list ON DELETE CASCADE",
+                "CREATE TABLE saved AS TABLE customer; DROP TABLE customer;"
+                        + " CREATE TABLE customer (LIKE saved, PRIMARY KEY (id), FOREIGN KEY (list_id) REFERENCES price_list)",
+                "SELECT slicerelay.declare_migration();" + DROP_KEY,
+                "SELECT slicerelay.declare_migration();" + RECREATE_TABLES
+            })
+    void migrationNeedsNoCommand(String migration) throws SQLException {
+        owner.execute("BEGIN;" + migration + "; COMMIT");
+
+        assertThat(activateChanges()).isEmpty();
     }
 
     @Test
-    void scriptThatEndsAfterForeignKeysIsTakenForMigration() throws SQLException, IOException {
-        createDump("--clean", "--schema=public");
-        String script = Files.readString(dumpFile);
-        Files.writeString(dumpFile, script.substring(0, script.indexOf("DROP TRIGGER")));
-        runClientProgram(owner, "psql", "--no-psqlrc", "--file=" + dumpFile).requireSuccess();
+    void declarationCoversNoLaterChange() throws SQLException {
+        OwnedSource.runCommand(owner, "declare", "migration").requireSuccess();
 
-        String refusal = tryAppendHorizon();
-
-        KnownIssue.expectFailure(
-                "An interrupted `pg_restore --clean` can remove tables from offices",
-                () -> assertThat(refusal).contains(REFUSAL));
+        owner.execute(DROP_KEY);
+        assertThat(activateChanges()).contains(DECLARATION);
+        owner.execute(RECREATE_TABLES);
+        assertThat(activateChanges()).contains("accept-history");
     }
 
     @ParameterizedTest
@@ -163,22 +151,18 @@ class RestoreDetectionTest {
         runClientProgram(owner, "pg_restore", "--clean", option, dumpFile.toString())
                 .requireSuccess();
 
-        assertThat(tryAppendHorizon()).contains("accept-history");
+        assertThat(activateChanges()).contains("accept-history");
         OwnedSource.runCommand(owner, "accept-history").requireSuccess();
-        assertThat(tryAppendHorizon()).isEmpty();
+        assertThat(activateChanges()).isEmpty();
     }
 
     @Test
-    void singleTransactionRestoreThatChangesOwnersIsTakenForSwap() throws SQLException, IOException {
+    void singleTransactionRestoreThatChangesOwnersNeedsAcceptance() throws SQLException, IOException {
         captureTableAfterDump();
         runClientProgram(superuser, "pg_restore", "--clean", "--single-transaction", dumpFile.toString())
                 .requireSuccess();
 
-        String refusal = tryAppendHorizon();
-
-        KnownIssue.expectFailure(
-                "A restore in one transaction can be taken for a swap",
-                () -> assertThat(refusal).contains("accept-history"));
+        assertThat(activateChanges()).contains("accept-history");
     }
 
     @Test
@@ -189,9 +173,9 @@ class RestoreDetectionTest {
                 BEGIN; CREATE TABLE branch_new (LIKE branch INCLUDING ALL); INSERT INTO branch_new TABLE branch;
                 CREATE TABLE customer_new (LIKE customer INCLUDING ALL); DROP TABLE customer, branch;
                 ALTER TABLE branch_new RENAME TO branch; ALTER TABLE customer_new RENAME TO customer;
-                ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch; COMMIT""");
+                ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch, ADD FOREIGN KEY (list_id) REFERENCES price_list; COMMIT""");
 
-        assertThat(tryAppendHorizon()).isEmpty();
+        assertThat(activateChanges()).isEmpty();
     }
 
     private void captureTableAfterDump() throws IOException {
@@ -204,59 +188,18 @@ class RestoreDetectionTest {
                 .requireSuccess();
     }
 
-    private void assertInterruptionNeedsInit(Database access, String program, String... arguments) throws SQLException {
-        try (Connection _ = lockArchive("ACCESS SHARE")) {
-            CompletableFuture<CommandResult> restore = startBlockedProgram(access, program, arguments);
-            assertThat(tryAppendHorizon()).contains(REFUSAL);
-            killBlockedProgram(restore);
-        }
-        assertRefusedUntilInit();
-    }
-
-    private void killBlockedProgram(CompletableFuture<CommandResult> restore) {
-        superuser.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-                + " WHERE datname = current_database() AND wait_event_type = 'Lock'");
-        assertThat(restore.join().exitStatus()).isNotZero();
-        awaitRestoreSessions("true", 0);
-    }
-
-    private void assertRefusedUntilInit() throws SQLException {
-        assertThat(tryAppendHorizon()).contains(REFUSAL);
-        assertThat(OwnedSource.runCommand(owner, "status").stdout()).contains("Delivery is paused: " + REFUSAL);
-        OwnedSource.runWithRules(owner, "init", "--allow-removal").requireSuccess();
-        assertThat(tryAppendHorizon()).isEmpty();
-    }
-
-    /** Returns the reason for a refusal, or an empty string. */
-    private String tryAppendHorizon() throws SQLException {
-        try (Source opened = Source.open(owner.jdbcUrl())) {
+    /** Returns what keeps the changes from becoming active, or an empty string. */
+    private String activateChanges() throws SQLException {
+        try (Source opened = Source.open(owner.jdbcUrl());
+                Connection connection = opened.getConnection()) {
             Horizons.appendHorizon(opened);
-            return "";
+            Activation.activateInstalledRules(opened, connection);
+            return PendingDefinition.findLatest(connection)
+                    .map(PendingDefinition::formatProgress)
+                    .orElse("");
         } catch (ConfigurationException e) {
             return e.toString();
         }
-    }
-
-    private Connection lockArchive(String mode) throws SQLException {
-        Connection connection = owner.connect();
-        Queries.execute(connection, "BEGIN; LOCK archive IN " + mode + " MODE");
-        return connection;
-    }
-
-    private CompletableFuture<CommandResult> startBlockedProgram(Database access, String program, String... arguments) {
-        CompletableFuture<CommandResult> result = CompletableFuture.supplyAsync(
-                () -> runClientProgram(access, program, arguments), Thread.ofPlatform()::start);
-        awaitRestoreSessions("wait_event_type = 'Lock' AND query LIKE '%archive%'", 1);
-        return result;
-    }
-
-    private void awaitRestoreSessions(String condition, int expectedCount) {
-        Polling.waitUntil(
-                expectedCount + " restore sessions match " + condition,
-                ClusterFixture.TIMEOUT,
-                () -> superuser.queryLong("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()"
-                                + " AND application_name IN ('psql', 'pg_restore') AND " + condition)
-                        == expectedCount);
     }
 
     private void createDump(String... options) {

@@ -64,7 +64,7 @@ final class SchemaChangeTest {
                 """,
                 "ALTER TABLE branch ALTER id TYPE char(4); ALTER TABLE sales.customer ALTER office_id TYPE varchar(8)",
                 "DROP TABLE region CASCADE",
-                "ALTER TABLE price DROP CONSTRAINT price_product_id_fkey; UPDATE price SET product_id = -1 WHERE id = 1");
+                "SELECT slicerelay.declare_migration(); ALTER TABLE price DROP CONSTRAINT price_product_id_fkey; UPDATE price SET product_id = -1 WHERE id = 1");
         fixture.catchUpOfflineOffices();
         for (String table : List.of("account", "region", "product")) {
             assertThat(fixture.getOffices())
