@@ -34,6 +34,11 @@ sealed class PageStore permits InPlacePageStore, ShadowPageStore {
 
     /** Reads and checks the database header and the free list. */
     PageStore(PageSource source) throws IOException {
+        this(source, true);
+    }
+
+    /** Without {@code readsFreeList}, the store may only be read. */
+    PageStore(PageSource source, boolean readsFreeList) throws IOException {
         this.source = source;
         pageSize = source.getPageSize();
         pageCount = source.getPageCount();
@@ -41,7 +46,9 @@ sealed class PageStore permits InPlacePageStore, ShadowPageStore {
         firstPage = new byte[pageSize];
         source.readPage(1, firstPage);
         checkHeader();
-        FreeList.readList(source, firstPage, (_, pageNumber) -> markPageFree(pageNumber));
+        if (readsFreeList) {
+            FreeList.readList(source, firstPage, (_, pageNumber) -> markPageFree(pageNumber));
+        }
     }
 
     /** Starts as a copy of {@code original}. */

@@ -216,6 +216,11 @@ final class TreePage extends CellList {
         }
     }
 
+    /** Returns the index of the cell with {@code key}, or the complement of its insertion point. */
+    int searchKey(SavedKey key) throws IOException {
+        return comparator.searchCells(this, 0, count, key, 0, order.getFieldCount());
+    }
+
     /** Checks that the keys follow the separator before this page. */
     void checkLowerBound(CellList separators, int index) throws IOException {
         if (comparator.compareKeys(separators, index, this, 0) >= 0) {

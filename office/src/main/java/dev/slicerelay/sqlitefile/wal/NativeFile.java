@@ -63,6 +63,7 @@ public final class NativeFile implements Closeable {
     private static final MemorySegment FTRUNCATE = findFunction("ftruncate");
     private static final MemorySegment FADVISE = findFunction("posix_fadvise");
     private static final MemorySegment SYNC_FILE_RANGE = findFunction("sync_file_range");
+    private static final MemorySegment GETRUSAGE = findFunction("getrusage");
     private static final MemorySegment STRERROR = findFunction("strerror");
 
     private final Path path;
@@ -71,6 +72,7 @@ public final class NativeFile implements Closeable {
     private final ByteBuffer errorNumber = allocateStruct(Long.BYTES);
     private final MemorySegment errorNumberSegment = MemorySegment.ofBuffer(errorNumber);
     private final ByteBuffer lock = allocateStruct(32);
+    private final ByteBuffer usage = allocateStruct(144);
 
     /** Opens an existing file for reading and writing. */
     public NativeFile(Path path) throws IOException {
@@ -182,6 +184,13 @@ public final class NativeFile implements Closeable {
     /** Like {@link #adviseRange}, for all reads through another descriptor of this process. */
     public void adviseDescriptor(int otherDescriptor, Advice advice) {
         invokeFunction(FADVISE, otherDescriptor, 0, 0, advice.code);
+    }
+
+    /** Returns the bytes that all threads of this process have read from block devices. */
+    public synchronized long countProcessReadBytes() {
+        // RUSAGE_SELF is 0. In struct rusage, ru_inblock follows two timevals and seven longs, and counts sectors.
+        invokeFunction(GETRUSAGE, 0, getAddress(usage), 0, 0);
+        return 512 * usage.getLong(88);
     }
 
     /** The lock belongs to this descriptor, so it also conflicts with the POSIX locks of this process. */

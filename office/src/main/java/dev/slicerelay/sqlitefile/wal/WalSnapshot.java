@@ -1,5 +1,6 @@
 package dev.slicerelay.sqlitefile.wal;
 
+import dev.slicerelay.sqlitefile.PageSource;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The pages of a database as of its last commit, and the history that its WAL still has. The caller must be in a SQLite
  * transaction that began earlier, so that no checkpoint copies a later commit, and must finally call {@link #requireNoRestart}.
  */
-public final class WalSnapshot {
+public final class WalSnapshot implements PageSource {
     private static final int FILTER_MASK = (1 << 17) - 1;
 
     private final WalFiles files;
@@ -27,6 +28,12 @@ public final class WalSnapshot {
         position = WalPosition.fromHeader(header);
     }
 
+    @Override
+    public int getPageCount() {
+        return header.getPageCount();
+    }
+
+    @Override
     public int getPageSize() {
         return header.getPageSize();
     }
@@ -103,6 +110,7 @@ public final class WalSnapshot {
         }
     }
 
+    @Override
     public void readPage(int pageNumber, byte[] target) throws IOException {
         if (pageNumber < 1 || pageNumber > header.getPageCount()) {
             throw new IOException("cannot read page " + pageNumber + " of " + header.getPageCount());

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.merge.RowPrefetcher;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
@@ -60,6 +61,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final PageMerger merger;
     private final ChildIndexer childIndexer;
     private final TableOrders tableOrders;
+    private final RowPrefetcher prefetcher;
     private final MergeReporter mergeReporter = new MergeReporter();
     private final RetryPass retryPass = new RetryPass();
     private final Map<String, Long> resolvedCounts = new HashMap<>();
@@ -83,6 +85,7 @@ final class DatabaseWriter implements AutoCloseable {
         rowReader = new DeliveredRowReader(dialect);
         selector = new StrategySelector(dialect, thresholds.minMergedRowCount());
         merger = new PageMerger(dialect, stateTables);
+        prefetcher = new RowPrefetcher(dialect, executor::findCatalog);
         tableOrders =
                 new TableOrders(dialect, merger, thresholds.minArrivalOrderRowCount(), this::runOrInvalidate, () -> {
                     checkStorage();
@@ -250,6 +253,8 @@ final class DatabaseWriter implements AutoCloseable {
             executor.setScatteredTables(
                     tableOrders.findScatteredTables(local.schema(), schema, chunks, expectedRowCount));
             runOrInvalidate(() -> dialect.getUserTypes().prepareTypes(local.schema(), schema));
+        } else {
+            prefetcher.prefetchRowsIfCold(schema, chunks, expectedRowCount);
         }
         boolean overwritesRows = OverwrittenValues.overwritesRows(chunks, repairChunkCount);
         TransactionWork work = new TransactionWork(

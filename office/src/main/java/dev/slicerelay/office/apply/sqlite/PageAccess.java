@@ -1,5 +1,10 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import java.io.IOException;
+import dev.slicerelay.sqlitefile.PathPrefetcher;
+import dev.slicerelay.sqlitefile.wal.NativeFile;
+import dev.slicerelay.sqlitefile.wal.WalSnapshot;
+import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.nio.file.Path;
@@ -36,6 +41,25 @@ public final class PageAccess {
 
     public Path getPath() {
         return dialect.getLog().files().getPath();
+    }
+
+    /** Returns how much this process has read from any disk. Needs a supported platform. */
+    public long countDiskReadBytes() throws IOException, SQLException {
+        return dialect.getLog().files().getNativeDatabase().countProcessReadBytes();
+    }
+
+    /** Needs a supported platform. The result holds no snapshot, so after a checkpoint it may read other pages, or fail. */
+    public PathPrefetcher createPrefetcher() throws IOException, SQLException {
+        DatabaseFiles files = dialect.getLog().files();
+        WalIndexHeader header = files.getWalIndex().readHeader();
+        if (header.getFrameCount() == 0) {
+            throw new IOException("the wal-index has no size of the database");
+        }
+        WalSnapshot snapshot = new WalSnapshot(files.getWalFiles(), header);
+        NativeFile database = files.getNativeDatabase();
+        int pageSize = snapshot.getPageSize();
+        return new PathPrefetcher(
+                snapshot, page -> database.adviseRange((page - 1L) * pageSize, pageSize, NativeFile.Advice.WILL_NEED));
     }
 
     /** Takes the write lock. The connection must have no open transaction. */

@@ -1,0 +1,119 @@
+package dev.slicerelay.office.apply.merge;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.FieldEncoder;
+import dev.slicerelay.office.apply.sqlite.PageAccess;
+import dev.slicerelay.protocol.ChunkBuffers;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.protocol.RowStub;
+import dev.slicerelay.sqlitefile.PathPrefetcher;
+import dev.slicerelay.sqlitefile.RecordBatch;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the stored rows of a small delivery from the disk together, before SQL takes the write lock and would read them one by one.
+ * It does so only while the process has to read from the disk. It affects only speed, so it ignores its failures. Not thread-safe.
+ */
+public final class RowPrefetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(RowPrefetcher.class);
+
+    private static final int MIN_ROW_COUNT = 4;
+    private static final int MAX_ROW_COUNT = 20_000;
+
+    /** If the process has read less since the start of the last delivery, the next one probably finds its pages in the cache. */
+    private static final long MIN_READ_BYTES = 16 * 1024;
+
+    private final Dialect dialect;
+    private final LongFunction<@Nullable LocalCatalog> cachedCatalogs;
+    private @Nullable LayoutCatalog catalog;
+    private long catalogVersion;
+    private long previousReadBytes;
+
+    /** {@code cachedCatalogs} returns the catalog of a schema version, or null if it is not known. */
+    public RowPrefetcher(Dialect dialect, LongFunction<@Nullable LocalCatalog> cachedCatalogs) {
+        this.dialect = dialect;
+        this.cachedCatalogs = cachedCatalogs;
+    }
+
+    /** Precedes a delivery of {@code rowCount} rows that keeps the stored {@code schema}. No transaction may be open. */
+    public void prefetchRowsIfCold(Schema schema, Iterable<Message.Chunk> chunks, long rowCount) {
+        PageAccess access = PageAccess.findAccess(dialect);
+        if (rowCount < MIN_ROW_COUNT || rowCount > MAX_ROW_COUNT || access == null || access.findUnsupportedReason() != null) {
+            return;
+        }
+        try {
+            long readBytes = access.countDiskReadBytes();
+            boolean isCold = readBytes - previousReadBytes >= MIN_READ_BYTES;
+            previousReadBytes = readBytes;
+            if (isCold) {
+                prefetchRows(schema, chunks, access.createPrefetcher());
+            }
+        } catch (IOException | SQLException | MergeDeclinedException e) {
+            LOG.debug("Cannot prefetch the rows of a delivery", e);
+        }
+    }
+
+    private void prefetchRows(Schema schema, Iterable<Message.Chunk> chunks, PathPrefetcher paths) throws IOException, SQLException {
+        long version = dialect.readCatalogVersion();
+        if (catalog == null || version != catalogVersion) {
+            LocalCatalog local = cachedCatalogs.apply(version);
+            catalog = local == null ? null : new LayoutCatalog(dialect.getSession(), local);
+            catalogVersion = version;
+        }
+        if (catalog == null) {
+            return;
+        }
+        ChunkBuffers buffers = new ChunkBuffers();
+        RecordBatch batch = new RecordBatch();
+        for (Message.Chunk chunk : chunks) {
+            Table table = schema.getTable(chunk.table());
+            TableLayout layout = catalog.getLayout(dialect.getTableName(table));
+            TreeLayout tree = layout.findUniqueTree(layout.findFields(SqlText.getColumnNames(table, table.keyColumns())));
+            RecordEncoder encoder = tree == null ? null : createEncoder(table, layout, tree, chunk.operation());
+            if (tree == null || encoder == null || chunk.rowCount() == 0 || RowStub.findImage(chunk) != null) {
+                continue;
+            }
+            int tableRoot = layout.tree().isKeyedByRowid() && !tree.isKeyedByRowid() ? catalog.getRootPage(layout.tree()) : 0;
+            RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
+            for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
+                encoder.encodeBatch(rows, firstRow, batch);
+                paths.addKeys(batch, catalog.getRootPage(tree), tableRoot);
+            }
+        }
+        paths.readPaths();
+    }
+
+    /** Returns an encoder of the keys of {@code tree}, or null if SQLite converts them. A delete has only the key columns. */
+    private @Nullable RecordEncoder createEncoder(Table table, TableLayout layout, TreeLayout tree, Operation operation) {
+        List<Integer> keyFields = layout.findFields(SqlText.getColumnNames(table, table.keyColumns()));
+        List<FieldEncoder> encoders = new ArrayList<>();
+        for (int field : tree.getUniqueFields()) {
+            int position = keyFields.indexOf(field);
+            int index = operation == Operation.DELETE ? position : table.keyColumns().get(position);
+            Column column = table.columns().get(table.keyColumns().get(position));
+            if (tree.isKeyedByRowid()) {
+                return new RecordEncoder.Rowids(index, false);
+            }
+            if (!dialect.getRowStatements().getCodec().isExactType(column, layout.fields().get(field).type())) {
+                return null;
+            }
+            encoders.add(new FieldEncoder(dialect.getRowStatements().getCodec(), column, index, encoders.size(), layout.local()));
+        }
+        return new RecordEncoder.Entries(encoders, null, tree.order().createPrefixOrder(encoders.size()), false);
+    }
+}

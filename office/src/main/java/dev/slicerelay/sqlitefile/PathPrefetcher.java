@@ -1,0 +1,89 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/**
+ * Brings the pages on the paths to many keys into the page cache. It descends for all keys together, and requests each level's pages
+ * before it reads one. So it waits for the disk once for each level, and not once for each page. Not thread-safe.
+ */
+public final class PathPrefetcher {
+    /** Bounds the memory, and the requests in flight. */
+    private static final int MAX_SEARCH_COUNT = 512;
+
+    private final PageStore pages;
+    private final IntConsumer requests;
+    private final Map<KeyOrder, TreePage> buffers = new HashMap<>();
+    private final RecordReader entry = new RecordReader();
+    private List<Search> searches = new ArrayList<>();
+
+    /** The next page on the path to {@code key}. {@code tableRoot} is 0 unless the search continues in a table, by rowid. */
+    private record Search(SavedKey key, int pageNumber, int depth, int tableRoot) {}
+
+    /** {@code requests} starts to read the page with a given number, and does not wait for it. */
+    public PathPrefetcher(PageSource source, IntConsumer requests) throws IOException {
+        pages = new PageStore(source, false);
+        this.requests = requests;
+    }
+
+    /**
+     * Adds the keys of {@code batch}, which is encoded for the b-tree at {@code rootPageNumber}.
+     *
+     * @param tableRoot if that b-tree is the unique index of a rowid table, the root of the table; otherwise 0
+     */
+    public void addKeys(RecordBatch batch, int rootPageNumber, int tableRoot) throws IOException {
+        for (int index = 0; index < batch.cells.count; index++) {
+            SavedKey key = new SavedKey(batch.cells.order);
+            key.saveCell(batch.cells, index);
+            searches.add(new Search(key, rootPageNumber, 0, tableRoot));
+            if (searches.size() == MAX_SEARCH_COUNT) {
+                readPaths();
+            }
+        }
+    }
+
+    /** Returns when the pages of all added keys have been read. */
+    public void readPaths() throws IOException {
+        while (!searches.isEmpty()) {
+            List<Search> level = searches;
+            searches = new ArrayList<>();
+            level.sort(Comparator.comparingInt(Search::pageNumber));
+            int previousNumber = 0;
+            for (Search search : level) {
+                if (search.pageNumber != previousNumber) {
+                    previousNumber = search.pageNumber;
+                    requests.accept(previousNumber);
+                }
+            }
+            for (Search search : level) {
+                advanceSearch(search);
+            }
+        }
+    }
+
+    private void advanceSearch(Search search) throws IOException {
+        KeyOrder order = search.key.order;
+        TreePage page = buffers.computeIfAbsent(order, _ -> new TreePage(new PayloadStore(pages, order), new CellComparator(order)));
+        TreePage.checkDepth(search.pageNumber, search.depth);
+        if (page.pageNumber != search.pageNumber) {
+            page.loadPage(search.pageNumber, search.depth == 0);
+        }
+        int found = page.searchKey(search.key);
+        if (!page.isLeaf && (found < 0 || !order.isIndex())) {
+            searches.add(new Search(search.key, page.children[found < 0 ? ~found : found], search.depth + 1, search.tableRoot));
+        } else if (found >= 0 && search.tableRoot != 0) {
+            page.wrapRecord(found, entry);
+            int field = entry.getFieldCount() - 1;
+            if (entry.isInteger(field)) {
+                SavedKey rowid = new SavedKey(KeyOrder.ROWID);
+                rowid.saveAbbreviation(entry.getInteger(field), entry.getInteger(field));
+                searches.add(new Search(rowid, search.tableRoot, 0, 0));
+            }
+        }
+    }
+}
