@@ -206,9 +206,13 @@ public final class Office implements AutoCloseable {
     private final class SessionListener implements OfficeSession.Listener {
         /**
          * While large deliveries occupy the machine, an acknowledgement follows the start of its delivery by at least this.
-         * The relay then merges more horizons into the next delivery, which costs less CPU for each row.
+         * The relay then merges more horizons into the next delivery, which costs less CPU for each row. It is half of the
+         * lag that the other offices may have during a move.
          */
-        private static final Duration CONTENDED_INTERVAL = Duration.ofMillis(550);
+        private static final Duration CONTENDED_INTERVAL = Duration.ofMillis(250);
+
+        private static final Duration YIELD_INTERVAL = Duration.ofMillis(550);
+
         /** After a large delivery, an office waits up to this many intervals for the machine's others, whose rows are older. */
         private static final int MAX_YIELD_INTERVAL_COUNT = 4;
 
@@ -239,8 +243,8 @@ public final class Office implements AutoCloseable {
             }
             int intervalCount =
                     delivery.rowCount() >= DeliveryReceiver.MIN_QUEUED_ROW_COUNT ? MAX_YIELD_INTERVAL_COUNT : 0;
-            for (; intervalCount > 0 && queue.wasContendedWithin(2 * CONTENDED_INTERVAL.toMillis()); intervalCount--) {
-                LockSupport.parkNanos(CONTENDED_INTERVAL.toNanos());
+            for (; intervalCount > 0 && queue.wasContendedWithin(2 * YIELD_INTERVAL.toMillis()); intervalCount--) {
+                LockSupport.parkNanos(YIELD_INTERVAL.toNanos());
             }
         }
 
