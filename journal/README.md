@@ -84,6 +84,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Merging sorted changes into SQLite's b-trees](btree-merge.md)
 - [Deliveries as page merges](page-merge.md)
 - [Fewer passes in a page merge](merge-passes.md)
+- [Storing large SQLite tables in arrival order](arrival-order.md)
 - [Checkpoints on a shared machine](shared-checkpoints.md)
 - [Appending to SQLite's WAL from Java, and checkpointing it](wal-append.md)
 - [Protecting an office's database, and testing its durability](office-files.md)

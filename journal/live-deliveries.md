@@ -113,3 +113,23 @@ most 30 s, and keeps its spool. If the spool itself does not fit, it refuses the
 
 An office on a tmpfs of 3 MB for 60 s and 20 MB for 120 s made 21 connections, and `status` named the cause. It was exact 27 s
 after the file system grew. The WAL of a failed transaction keeps its size until the next checkpoint, so it held 16 of those 20 MB.
+
+## A cold page cache
+
+With its file evicted, an office read two or three pages for each row, one after another and under the write lock. During a move each such read waits
+behind the merges' requests. Three offices with 4.7 million rows ran at the same time, with deliveries of about 125 rows, and their files were evicted every
+2 s. No merge was running.
+
+| | Median from the first message to the commit, two runs | Longest in the second |
+|---|---|---|
+| 0.3.0 | 22, 31 ms | 140 ms |
+| Arrival order and pages of 1 KiB, which need more reads | 29, 42 ms | 200 ms |
+| With each b-tree level requested for all rows at once, before the lock | 11, 11 ms | 51 ms |
+
+That repeats SQLite's searches, so an office does it only if it has read from the disk since the start of its last delivery. It covers the key and the row,
+and not the other indexes of an insert or a delete.
+
+Committing without a sync, and syncing after the write lock is released, would shorten local writers' waits further. It was rejected again, because readers
+would see rows that a power loss can take back.
+
+While others merge, an office now takes a delivery every 250 ms instead of 550, which alone had kept its lag above half a second. That was not measured.

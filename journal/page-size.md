@@ -51,6 +51,41 @@ were not measured on large slices. 8 KiB exceeds the memory target.
 The file exists before the slice's size is known, so the office leaves WAL mode, vacuums the empty file and returns. The first
 version then requested an audit of the whole slice, because reopening the WAL changes `data_version`.
 
+## Pages of 1 KiB, since page merges
+
+The decision above was made for large deliveries through SQL. With the page merge, a live delivery to a large slice became the main source of writes:
+7.7 kB for each updated row. Offices with 4.7 million rows ran at the same time for 170 s, with deliveries of 119 rows and Zipf keys
+([method](arrival-order.md#method)). *Blocks* are the distinct 4 KiB blocks between two syncs, which the file system has to write.
+
+| Pages, WAL | Bytes a row in system calls: WAL + checkpoint | In blocks | CPU for a delivery |
+|---|---|---|---|
+| 0.3.0: 4 KiB, 16 MiB | 4,152 + 3,464 | 7,652 | 5.07 ms |
+| The same, without its rollback before each delivery, and in arrival order | 4,152 + 3,539 | 7,727 | 4.70 ms |
+| 2 KiB, 16 MiB | 2,089 + 1,784 | 5,615 | 4.26 ms |
+| **1 KiB, 16 MiB** | **1,057 + 802** | **4,125** | **3.97 ms** |
+| 1 KiB, 32 MiB, and a cache of 4 MiB | 1,057 + 704 | 3,609 | 3.89 ms |
+| 1 KiB, 64 MiB | 1,057 + 673 | 3,252 | 4.07 ms |
+
+| What they cost | 4 KiB | 2 KiB | 1 KiB |
+|---|---|---|---|
+| A merged gain, CPU s: the first after a restart; a later one | 1.53–1.69; 0.89 | 1.53–1.64; 0.88 | 1.73–1.82; 0.96 |
+| A merged loss, five runs | 0.62–0.76 | 0.68–0.92 | 0.79–0.92 |
+| The gain and the loss through SQL | 9.6; 6.4 | 9.7; 6.9 | 13.6; 8.4 |
+| 100,000 look-ups; a scan of 2 million rows, ms | 369; 262 | 449; 265 | 399; 337 |
+| File, MB | 498 | 505 | 522 |
+
+**An office that can merge pages gets 1 KiB.** That saves three quarters of the bytes in system calls, but only half of the blocks, because a checkpoint
+writes a whole block for each page. Without merges the sizes stay as above. A delivery that a trigger sends to SQL takes about a third longer.
+
+The aims of 1.5 kB and 2 ms are missed. Each updated row needs a page in the WAL, and the tail of the Zipf distribution keeps a longer WAL from saving much:
+four times the length saves a fifth of the blocks, and makes each checkpoint's burst three times as large. Pages of 512 bytes would meet the figure in system
+calls, but by arithmetic save only an eighth of the blocks. Of the 4 ms, SQLite's own code takes 1.0, its reads 0.75, its writes 0.55, the sync 0.3 and the
+network 0.5. A delivery has only one frame more than it has rows.
+
+Small pages also exposed unbounded growth of the file. An application's allocation collided with a merge's pages more often, and each collision sent the rest
+of the merge to the end of the file. The first repair, which skipped all fragments of the free list, changed nothing, because logged pages had left only
+fragments.
+
 ## A second core
 
 Index builds on a synthetic table of 12 million rows, with three cores; medians and ranges of three alternating runs, in seconds:
