@@ -63,7 +63,8 @@ memory for each row, and 0.5 CPU-s for the load.
 A look-up by key costs 1 to 4 µs more. The first load also waits for its last chunk before it prepares any, because the tables' definitions depend on
 their keys.
 
-SMALL_SLICES
+A small slice gains too. With 300,000 products and pages of 1 KiB, a gain writes 70 MB instead of 92 and its loss 18 instead of 44, for the same CPU time.
+The first load costs 5% more. The threshold of 100,000 rows was not tuned: such a table has about 10 MB.
 
 ## The rowid of an integer key
 

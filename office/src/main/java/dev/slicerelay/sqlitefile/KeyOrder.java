@@ -11,7 +11,7 @@ import java.util.Arrays;
  * key holds further bits of the first field. In a table, both are the rowid.
  */
 public final class KeyOrder {
-    public static final KeyOrder ROWID = new KeyOrder(new Collation[0], new boolean[0]);
+    public static final KeyOrder ROWID = new KeyOrder(new Collation[0], new boolean[0], false);
 
     static final long NULL_ABBREVIATION = Long.MIN_VALUE + 2;
     /** The low key of a key with one field. It is less than the abbreviation of any second field. */
@@ -26,7 +26,11 @@ public final class KeyOrder {
     private final Collation[] collations;
     private final boolean[] isDescending;
 
-    private KeyOrder(Collation[] collations, boolean[] isDescending) {
+    /** Whether stored entries have further key fields, so that those with a NULL may be equal in this order. */
+    final boolean isPrefix;
+
+    private KeyOrder(Collation[] collations, boolean[] isDescending, boolean isPrefix) {
+        this.isPrefix = isPrefix;
         this.collations = collations;
         this.isDescending = isDescending;
     }
@@ -40,12 +44,12 @@ public final class KeyOrder {
             throw new IllegalArgumentException("expected equal, positive lengths of collations and isDescending, found "
                     + collations.length + " and " + isDescending.length);
         }
-        return new KeyOrder(collations.clone(), isDescending.clone());
+        return new KeyOrder(collations.clone(), isDescending.clone(), false);
     }
 
-    /** Returns the order of the first {@code fieldCount} fields. It is that of the whole b-tree if they are unique and not NULL. */
+    /** Returns the order of the first {@code fieldCount} fields, which must be unique. No change may have a NULL in them. */
     public KeyOrder createPrefixOrder(int fieldCount) {
-        return createIndexOrder(Arrays.copyOf(collations, fieldCount), Arrays.copyOf(isDescending, fieldCount));
+        return new KeyOrder(Arrays.copyOf(collations, fieldCount), Arrays.copyOf(isDescending, fieldCount), true);
     }
 
     /** Returns 0 for {@link #ROWID}. */

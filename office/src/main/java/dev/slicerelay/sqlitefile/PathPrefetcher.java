@@ -68,14 +68,16 @@ public final class PathPrefetcher {
 
     private void advanceSearch(Search search) throws IOException {
         KeyOrder order = search.key.order;
-        TreePage page = buffers.computeIfAbsent(order, _ -> new TreePage(new PayloadStore(pages, order), new CellComparator(order)));
+        TreePage page = buffers.computeIfAbsent(
+                order, _ -> new TreePage(new PayloadStore(pages, order), new CellComparator(order)));
         TreePage.checkDepth(search.pageNumber, search.depth);
         if (page.pageNumber != search.pageNumber) {
             page.loadPage(search.pageNumber, search.depth == 0);
         }
         int found = page.searchKey(search.key);
         if (!page.isLeaf && (found < 0 || !order.isIndex())) {
-            searches.add(new Search(search.key, page.children[found < 0 ? ~found : found], search.depth + 1, search.tableRoot));
+            searches.add(new Search(
+                    search.key, page.children[found < 0 ? ~found : found], search.depth + 1, search.tableRoot));
         } else if (found >= 0 && search.tableRoot != 0) {
             page.wrapRecord(found, entry);
             int field = entry.getFieldCount() - 1;

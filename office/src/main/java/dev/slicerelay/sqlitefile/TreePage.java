@@ -111,11 +111,27 @@ final class TreePage extends CellList {
         for (int index = 0; !isLeaf && order.isIndex() && index < count; index++) {
             abbreviateKey(index);
         }
-        if (hasLazyKeys
-                ? count > 1 && comparator.compareKeys(this, 0, this, count - 1) >= 0
-                : !comparator.isStrictlyAscending(this)) {
+        if (!hasAscendingKeys()) {
             throw new DatabaseFormatException(number, "its keys are not in ascending order");
         }
+    }
+
+    private boolean hasAscendingKeys() throws IOException {
+        if (hasLazyKeys) {
+            return count < 2 || isAscending(comparator.compareKeys(this, 0, this, count - 1));
+        }
+        if (!order.isPrefix) {
+            return comparator.isStrictlyAscending(this);
+        }
+        int index = 1;
+        while (index < count && isAscending(comparator.compareKeys(this, index - 1, this, index))) {
+            index++;
+        }
+        return index >= count;
+    }
+
+    private boolean isAscending(int comparison) {
+        return comparison < 0 || (comparison == 0 && order.isPrefix);
     }
 
     /** Sets {@link #bytes} and {@link #bounds}, and the keys of a table. */
@@ -223,7 +239,7 @@ final class TreePage extends CellList {
 
     /** Checks that the keys follow the separator before this page. */
     void checkLowerBound(CellList separators, int index) throws IOException {
-        if (comparator.compareKeys(separators, index, this, 0) >= 0) {
+        if (!isAscending(comparator.compareKeys(separators, index, this, 0))) {
             throw new DatabaseFormatException(pageNumber, "its first key is below the range that its parent gives it");
         }
     }
@@ -231,7 +247,7 @@ final class TreePage extends CellList {
     /** Checks that the keys precede the separator after this page, which the last rowid of a leaf may equal. */
     void checkUpperBound(CellList separators, int index) throws IOException {
         int result = comparator.compareKeys(this, count - 1, separators, index);
-        if (result > 0 || (result == 0 && (order.isIndex() || !isLeaf))) {
+        if (!isAscending(result) && (result > 0 || order.isIndex() || !isLeaf)) {
             throw new DatabaseFormatException(pageNumber, "its last key is above the range that its parent gives it");
         }
     }

@@ -1,15 +1,14 @@
 package dev.slicerelay.sqlitefile;
 
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +18,12 @@ class PathPrefetcherTest {
     private static final int PAGE_SIZE = 512;
 
     @ParameterizedTest
-    @ValueSource(strings = {"INTEGER PRIMARY KEY, name)", "BIGINT PRIMARY KEY, name)", "BIGINT PRIMARY KEY, name) WITHOUT ROWID"})
+    @ValueSource(
+            strings = {
+                "INTEGER PRIMARY KEY, name)",
+                "BIGINT PRIMARY KEY, name)",
+                "BIGINT PRIMARY KEY, name) WITHOUT ROWID"
+            })
     void requestsThePagesThatSqliteNeedsInFewRounds(String definition, @TempDir Path directory) throws Exception {
         TestDatabase database = new TestDatabase(directory.resolve("test.db"), PAGE_SIZE);
         database.executeSql("CREATE TABLE item (id " + definition);
@@ -58,8 +62,10 @@ class PathPrefetcherTest {
         }
         Files.write(database.file(), content);
         // For an entry at the edge of a leaf of a separate index, SQLite also reads a neighbouring leaf.
-        assertThat(Arrays.stream(keys).filter(key -> !isReadable(database, key))).hasSizeLessThan(hasIndex ? 10 : 1);
-        assertThat(Arrays.stream(keys).filter(key -> !isReadable(database, key + 500))).hasSizeGreaterThan(90);
+        assertThat(Arrays.stream(keys).filter(key -> !isReadable(database, key)))
+                .hasSizeLessThan(hasIndex ? 10 : 1);
+        assertThat(Arrays.stream(keys).filter(key -> !isReadable(database, key + 500)))
+                .hasSizeGreaterThan(90);
     }
 
     private static boolean isReadable(TestDatabase database, long key) {
@@ -67,7 +73,7 @@ class PathPrefetcherTest {
             database.queryRows("SELECT name FROM item WHERE id = " + key);
             return true;
         } catch (SQLException e) {
-            assertThat(e).hasMessageContaining("malformed");
+            assertThat(e.getMessage()).contains("malformed");
             return false;
         }
     }

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.merge.RowPrefetcher;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
@@ -16,6 +15,7 @@ import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.merge.MergeOutcome;
 import dev.slicerelay.office.apply.merge.MergeRequest;
 import dev.slicerelay.office.apply.merge.PageMerger;
+import dev.slicerelay.office.apply.merge.RowPrefetcher;
 import dev.slicerelay.office.apply.migration.OrphanedTables;
 import dev.slicerelay.office.apply.rows.DeliveredRowReader;
 import dev.slicerelay.office.apply.rows.OverwrittenValues;

@@ -53,7 +53,10 @@ public final class RowPrefetcher {
     /** Precedes a delivery of {@code rowCount} rows that keeps the stored {@code schema}. No transaction may be open. */
     public void prefetchRowsIfCold(Schema schema, Iterable<Message.Chunk> chunks, long rowCount) {
         PageAccess access = PageAccess.findAccess(dialect);
-        if (rowCount < MIN_ROW_COUNT || rowCount > MAX_ROW_COUNT || access == null || access.findUnsupportedReason() != null) {
+        if (rowCount < MIN_ROW_COUNT
+                || rowCount > MAX_ROW_COUNT
+                || access == null
+                || access.findUnsupportedReason() != null) {
             return;
         }
         try {
@@ -68,7 +71,8 @@ public final class RowPrefetcher {
         }
     }
 
-    private void prefetchRows(Schema schema, Iterable<Message.Chunk> chunks, PathPrefetcher paths) throws IOException, SQLException {
+    private void prefetchRows(Schema schema, Iterable<Message.Chunk> chunks, PathPrefetcher paths)
+            throws IOException, SQLException {
         long version = dialect.readCatalogVersion();
         if (catalog == null || version != catalogVersion) {
             LocalCatalog local = cachedCatalogs.apply(version);
@@ -83,12 +87,14 @@ public final class RowPrefetcher {
         for (Message.Chunk chunk : chunks) {
             Table table = schema.getTable(chunk.table());
             TableLayout layout = catalog.getLayout(dialect.getTableName(table));
-            TreeLayout tree = layout.findUniqueTree(layout.findFields(SqlText.getColumnNames(table, table.keyColumns())));
+            TreeLayout tree =
+                    layout.findUniqueTree(layout.findFields(SqlText.getColumnNames(table, table.keyColumns())));
             RecordEncoder encoder = tree == null ? null : createEncoder(table, layout, tree, chunk.operation());
             if (tree == null || encoder == null || chunk.rowCount() == 0 || RowStub.findImage(chunk) != null) {
                 continue;
             }
-            int tableRoot = layout.tree().isKeyedByRowid() && !tree.isKeyedByRowid() ? catalog.getRootPage(layout.tree()) : 0;
+            int tableRoot =
+                    layout.tree().isKeyedByRowid() && !tree.isKeyedByRowid() ? catalog.getRootPage(layout.tree()) : 0;
             RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
             for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
                 encoder.encodeBatch(rows, firstRow, batch);
@@ -99,20 +105,26 @@ public final class RowPrefetcher {
     }
 
     /** Returns an encoder of the keys of {@code tree}, or null if SQLite converts them. A delete has only the key columns. */
-    private @Nullable RecordEncoder createEncoder(Table table, TableLayout layout, TreeLayout tree, Operation operation) {
+    private @Nullable RecordEncoder createEncoder(
+            Table table, TableLayout layout, TreeLayout tree, Operation operation) {
         List<Integer> keyFields = layout.findFields(SqlText.getColumnNames(table, table.keyColumns()));
         List<FieldEncoder> encoders = new ArrayList<>();
         for (int field : tree.getUniqueFields()) {
             int position = keyFields.indexOf(field);
-            int index = operation == Operation.DELETE ? position : table.keyColumns().get(position);
+            int index = operation == Operation.DELETE
+                    ? position
+                    : table.keyColumns().get(position);
             Column column = table.columns().get(table.keyColumns().get(position));
             if (tree.isKeyedByRowid()) {
                 return new RecordEncoder.Rowids(index, false);
             }
-            if (!dialect.getRowStatements().getCodec().isExactType(column, layout.fields().get(field).type())) {
+            if (!dialect.getRowStatements()
+                    .getCodec()
+                    .isExactType(column, layout.fields().get(field).type())) {
                 return null;
             }
-            encoders.add(new FieldEncoder(dialect.getRowStatements().getCodec(), column, index, encoders.size(), layout.local()));
+            encoders.add(new FieldEncoder(
+                    dialect.getRowStatements().getCodec(), column, index, encoders.size(), layout.local()));
         }
         return new RecordEncoder.Entries(encoders, null, tree.order().createPrefixOrder(encoders.size()), false);
     }

@@ -1,12 +1,12 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import java.io.IOException;
-import dev.slicerelay.sqlitefile.PathPrefetcher;
-import dev.slicerelay.sqlitefile.wal.NativeFile;
-import dev.slicerelay.sqlitefile.wal.WalSnapshot;
-import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.PathPrefetcher;
+import dev.slicerelay.sqlitefile.wal.NativeFile;
+import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
+import dev.slicerelay.sqlitefile.wal.WalSnapshot;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;

@@ -3,15 +3,18 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.testkit.PowerLossDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,6 +32,7 @@ class PowerLossTest {
     private final PowerLossDisk disk;
     private int acknowledgedHorizon;
     private int acknowledgedSaleCount;
+    private boolean isConverting;
 
     /** How deliveries are written. */
     enum Mode {
@@ -36,10 +40,11 @@ class PowerLossTest {
         DIRECT,
         BESIDE_LOCAL_WRITES,
         STAGED_BESIDE_LOCAL_WRITES,
+        CONVERTED_BESIDE_LOCAL_WRITES,
         LOCKED;
 
         boolean hasLocalWrites() {
-            return this == BESIDE_LOCAL_WRITES || this == STAGED_BESIDE_LOCAL_WRITES;
+            return name().endsWith("BESIDE_LOCAL_WRITES");
         }
     }
 
@@ -58,7 +63,7 @@ class PowerLossTest {
                 TestOffice office = new TestOffice(
                         TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString(), minMergedRowCount)) {
             Runnable localWrite = () -> {
-                if (mode.hasLocalWrites() && acknowledgedHorizon > 0 && random.nextInt(4) > 0) {
+                if (mode.hasLocalWrites() && acknowledgedHorizon > 0 && !isConverting && random.nextInt(4) > 0) {
                     writeLocally(office);
                 } else if (mode == Mode.LOCKED) {
                     ConcurrentWriter.tryExecuteSql(office, ConcurrentWriter.CONFLICTING_STATEMENTS);
@@ -79,6 +84,8 @@ class PowerLossTest {
                 writeImage();
                 if (round == 0 && mode.hasLocalWrites()) {
                     office.executeSql("CREATE TABLE sale (receipt)", "ALTER TABLE product ADD sale_count");
+                } else if (round == 3 && mode == Mode.CONVERTED_BESIDE_LOCAL_WRITES) {
+                    convertProducts(office);
                 } else if (round % 7 == 6) {
                     office.executeSql("PRAGMA wal_checkpoint");
                 } else if (round % 11 == 10) {
@@ -90,6 +97,18 @@ class PowerLossTest {
         }
         for (Image image : images) {
             checkImage(image);
+        }
+    }
+
+    /** Rewrites the table in arrival order, which a local write to it would postpone. */
+    private void convertProducts(TestOffice office) throws SQLException {
+        isConverting = true;
+        office.restartOffice(new SizeThresholds(0, 0));
+        office.getDatabase().storeFreshness(Instant.now());
+        isConverting = false;
+        if (OS.LINUX.isCurrentOs() && "amd64".equals(System.getProperty("os.arch"))) {
+            assertThat(office.queryRows("SELECT type FROM pragma_table_info('product') WHERE pk"))
+                    .containsExactly("BIGINT");
         }
     }
 

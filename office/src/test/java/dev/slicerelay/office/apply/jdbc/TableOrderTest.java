@@ -119,6 +119,17 @@ class TableOrderTest {
     }
 
     @Test
+    void rowsWithoutAKeyDoNotPreventAMerge() throws SQLException {
+        loadItems();
+        office.executeSql("INSERT INTO item SELECT NULL, a.name FROM item a, item b WHERE b.id < 40");
+
+        deliverRows(row -> row % 2 == 0 ? "-item|" + 4 * row : "+item|" + -row + "|new");
+
+        assertThat(office.queryRows("SELECT count(*), count(id) FROM item")).containsExactly("22000|2000");
+        assertThat(office.findMergeWarning()).isEmpty();
+    }
+
+    @Test
     void localColumnsAndForeignKeysFollowTheKey() throws SQLException {
         loadItems();
         office.executeSql(
