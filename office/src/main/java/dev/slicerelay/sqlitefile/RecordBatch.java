@@ -247,11 +247,10 @@ public final class RecordBatch {
         }
     }
 
-    /** Returns the emptied block of a batch of rows, to which the caller must add {@code count} cells of {@code byteCount} bytes. */
-    ChangeBlock replaceRows(int count, int byteCount) {
+    /** Returns the emptied block of a batch of rows, to which the caller must add {@code count} cells. */
+    ChangeBlock replaceRows(int count) {
         rowCount = count;
         cells.count = 0;
-        cells.reserveCapacity(count, byteCount);
         return cells;
     }
 

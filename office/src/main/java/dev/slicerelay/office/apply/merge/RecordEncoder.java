@@ -63,15 +63,19 @@ interface RecordEncoder {
         }
     }
 
-    /** All rows of a chunk as one batch, in the order of their rowids, which must be a permutation of consecutive numbers. */
+    /** Rows in the order of their rowids, which must be a permutation of consecutive numbers. The batches of a chunk must be consecutive. */
     record Sorted(RecordEncoder unsorted, BatchSorter sorter) implements RecordEncoder {
         @Override
         public void encodeBatch(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
-            for (int row = firstRow; row < rows.getRowCount(); row += batch.getRowCount()) {
-                unsorted.encodeBatch(rows, row, batch);
-                sorter.addRows(batch);
+            if (firstRow == 0) {
+                sorter.clearRows();
+                for (int row = 0; row < rows.getRowCount(); row += batch.getRowCount()) {
+                    unsorted.encodeBatch(rows, row, batch);
+                    sorter.addRows(batch, rows.getRowCount());
+                }
+                sorter.sortRows();
             }
-            sorter.moveRowsTo(batch);
+            sorter.copyRows(firstRow, batch);
         }
     }
 }
