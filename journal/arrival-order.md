@@ -19,7 +19,7 @@ tests, and not in these runs.
 |---|---|---|
 | Key order | 312 MB | |
 | A lower fill factor | The same, by construction | Every leaf gets a row, so it is rewritten whether or not it splits. |
-| Key order with pages of 1 KiB | About 250 MB, by arithmetic | A leaf with 10 rows still gets one with a probability of 60%. |
+| Key order with pages of 1 KiB | 292 MB | Most leaves of 10 rows still get one. |
 | Arrival order for every large table | Not built | `price` has consecutive keys within a list. It would only gain a fifth index to write. |
 | **Arrival order where keys are scattered** | **158 MB** | 18 MB of `product`, 27 of its new key index, 21 of `price`, and 90 of the other indexes |
 

@@ -86,11 +86,10 @@ final class DatabaseWriter implements AutoCloseable {
         selector = new StrategySelector(dialect, thresholds.minMergedRowCount());
         merger = new PageMerger(dialect, stateTables);
         prefetcher = new RowPrefetcher(dialect, executor::findCatalog);
-        tableOrders =
-                new TableOrders(dialect, merger, thresholds.minArrivalOrderRowCount(), this::runOrInvalidate, () -> {
-                    checkStorage();
-                    pollExternalWrites();
-                });
+        tableOrders = new TableOrders(dialect, merger, thresholds, this::runOrInvalidate, () -> {
+            checkStorage();
+            pollExternalWrites();
+        });
         dialect.getTransactions().beginTransaction();
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();

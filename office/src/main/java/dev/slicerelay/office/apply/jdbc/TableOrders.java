@@ -14,6 +14,7 @@ import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sqlite.PageAccess;
 import dev.slicerelay.office.apply.sqlite.TableOrder;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
 import java.io.File;
 import java.sql.SQLException;
@@ -40,6 +41,7 @@ final class TableOrders {
     private final MachineQueue queue = MachineQueue.forCurrentUser();
     private final TableOrder order;
     private final long minRowCount;
+    private final boolean allowsMerges;
     private final SqlConsumer<SqlAction> guard;
     private final SqlAction pollWrites;
     private final Map<Long, String> declineReasons = new HashMap<>();
@@ -49,17 +51,21 @@ final class TableOrders {
     /**
      * Creates an instance for the write connection {@code dialect}.
      *
-     * @param minRowCount the size of the smallest table in arrival order
      * @param guard runs an action whose failure makes the connection unusable
      * @param pollWrites looks for other connections' writes and for damage, before and after each change of order
      */
     TableOrders(
-            Dialect dialect, PageMerger merger, long minRowCount, SqlConsumer<SqlAction> guard, SqlAction pollWrites) {
+            Dialect dialect,
+            PageMerger merger,
+            SizeThresholds thresholds,
+            SqlConsumer<SqlAction> guard,
+            SqlAction pollWrites) {
         this.merger = merger;
         this.guard = guard;
         this.pollWrites = pollWrites;
         this.dialect = dialect;
-        this.minRowCount = minRowCount;
+        minRowCount = thresholds.minArrivalOrderRowCount();
+        allowsMerges = thresholds.minMergedRowCount() != OfficeDatabases.NO_PAGE_MERGE;
         order = new TableOrder(dialect);
     }
 
@@ -81,7 +87,7 @@ final class TableOrders {
     void reviseOrders(Schema schema, long rowCount, boolean isAudited) {
         try {
             restoreKeyOrders(schema);
-            if (rowCount >= minRowCount && !isAudited && System.nanoTime() - nextCheckNanos >= 0) {
+            if (allowsMerges && rowCount >= minRowCount && !isAudited && System.nanoTime() - nextCheckNanos >= 0) {
                 long intervalNanos = CHECK_INTERVAL.toNanos();
                 nextCheckNanos = System.nanoTime()
                         + intervalNanos / 2

@@ -66,7 +66,8 @@ public final class RowPrefetcher {
             if (isCold) {
                 prefetchRows(schema, chunks, access.createPrefetcher());
             }
-        } catch (IOException | SQLException | MergeDeclinedException e) {
+        } catch (IOException | SQLException | RuntimeException e) {
+            // Without a snapshot, the reads of the catalog may contradict each other after concurrent DDL.
             LOG.debug("Cannot prefetch the rows of a delivery", e);
         }
     }

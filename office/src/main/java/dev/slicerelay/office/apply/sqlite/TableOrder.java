@@ -212,7 +212,10 @@ public final class TableOrder {
             return false;
         }
         List<String> indexes = new FullTextContent(dialect).listIndexesByRowid(local.name());
+        // SQLite would invent a key for a row that has none.
         return !indexes.isEmpty()
+                && !session.hasRows("SELECT 1 FROM " + local.name().toSql() + " WHERE "
+                        + SqlText.quoteName(getKeyName(table)) + " IS NULL")
                 && listRowidUsers(local.name()).stream()
                         .allMatch(sql -> indexes.stream().anyMatch(index -> FullTextContent.mentionsName(sql, index)));
     }

@@ -126,6 +126,16 @@ class TableConversionTest {
     }
 
     @Test
+    void officeWithoutPageMergesConvertsNothing() throws SQLException {
+        loadItems();
+
+        office.restartOffice(new SizeThresholds(OfficeDatabases.NO_PAGE_MERGE, 1000));
+        office.getDatabase().storeFreshness(Instant.now());
+
+        assertThat(hasArrivalOrder()).isFalse();
+    }
+
+    @Test
     void leavesATableWithConsecutiveKeys() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("item: id bigint; name text"));
         deliverRows(row -> "+item|" + row + "|name");

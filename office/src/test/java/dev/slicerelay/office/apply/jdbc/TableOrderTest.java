@@ -206,6 +206,16 @@ class TableOrderTest {
         assertThat(listArrivalOrderedTables()).containsExactly("item");
     }
 
+    @Test
+    void fullTextIndexGivesNoKeyToARowThatLacksOne() throws SQLException {
+        loadItems();
+        office.executeSql("INSERT INTO item VALUES (NULL, 'unkeyed')", CREATE_SEARCH);
+
+        office.getDatabase().storeFreshness(Instant.now());
+
+        assertThat(office.queryRows("SELECT name FROM item WHERE id IS NULL")).containsExactly("unkeyed");
+    }
+
     private void loadItems() {
         deliverRows(row -> "+item|" + 4 * row + "|name" + row);
     }
