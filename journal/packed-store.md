@@ -24,7 +24,7 @@ tests, the simulation and the fault test do that.
 
 The guess was that the packed arrays would need the clustering. They need only what a source gives by itself: rows that were inserted
 together are adjacent. With ids and storage order unrelated to the owner, the store still takes 19 bytes of memory in place of 14. The
-closure, the ledger and their tests did not change. The price is that a first load still visits every page of set ids.
+closure, the ledger and their tests did not change. The price is that a single first load still visits every page of set ids.
 
 ## What each change gained
 
@@ -50,6 +50,7 @@ anonymous memory, with the benchmark's own queue of writes and a profiler in its
 | Writing a code in place if the page has one for the value; measured together with the next change | Changes/s in batches of 12,000 | 130,000 | 160,000 |
 | Skipping pages of set ids, sorting primitives, and encoding column by column | A load of 1 million rows | 1.2–1.6 s | 0.7 s |
 | Prefetching pages and sets, and reading integer keys from the column | A load of 5.4 million rows | 3.5–3.9 s | 3.0–3.7 s |
+| Inverting the sets of ranges that many offices scan (`SlotIndex`), which takes 4 s once | Its scan; the whole load | 1.2–1.3 s; 2.8–3.3 s | 0.34–0.41 s; 2.2–2.3 s |
 | Linking several tables in each step of the build | Closure of 386 million rows | 109 s | 80 s |
 | Reading a key from its block without the rest of the row | Closure of 39 million rows with uuid keys | 28 s | 19 s |
 
@@ -86,8 +87,8 @@ Three alternating runs with 39 million rows. The newer figures include the inter
 
 So the build and a backlog are slower, and both speed aims are missed.
 
-- A first load of 5.4 million rows takes 1.2–1.6 s to scan, 0.3–0.4 s to sort and 1.5 s to encode, of which zstd is a third. Two fifths of the
-  scan are loads from memory: a million pages of codes, and 5 million products' sets. Only a scan that several offices share, or rows that are
-  clustered by office, would avoid them.
+- One of many first loads of 5.4 million rows takes 0.4 s to scan, 0.3 s to sort and 1.5 s to encode, of which zstd is a third. With the
+  collector, that is 2.5 CPU-seconds. On a fleet of real machines, before `SlotIndex`, the scan was 42% of a relay's samples, encoding 26% and
+  sorting 9%. Sharing the encoded chunks of price lists would save about 6% by calculation, and nothing under load, so it was not built.
 - In a backlog, the writer thread waits for memory. A packed element is two dependent loads where a plain one was one, and packing and
   installing blocks take another tenth of its time. [journal-backlog.md](journal-backlog.md) has the earlier attempts to divide that thread's work.

@@ -30,6 +30,7 @@ final class SliceScan {
     /** The set ids of a page, and then its rows in the slice. The last element takes the results of prefetches. */
     private final int[] buffer = new int[PAGE_LENGTH + 1];
 
+    private final long[] addresses = new long[PAGE_LENGTH];
     private final int[] newSets = new int[PAGE_LENGTH + 1];
 
     /** By hash, a stored set and whether it has the slot, because the rows of one list need not be adjacent. Empty until it is needed. */
@@ -63,6 +64,44 @@ final class SliceScan {
         }
     }
 
+    /** Scans the range that {@code index} describes, for rows of any horizon. */
+    void scanRange(int fromRow, int toRow, SlotIndex index) {
+        int pageCount = Math.ceilDiv(toRow - fromRow, PAGE_LENGTH);
+        int sum = 0;
+        for (int page = 0; page < pageCount; page++) {
+            if (index.isTransposed(page)) {
+                sum += (int) index.getRows(page, slot, 0);
+            } else if (index.isCandidate(page, slot)) {
+                sum += sliceSets.prefetchCodes((fromRow >> PAGE_SHIFT) + page, 1);
+            }
+        }
+        buffer[PAGE_LENGTH] = sum;
+        for (int page = 0; page < pageCount; page++) {
+            int firstRow = fromRow + page * PAGE_LENGTH;
+            if (index.isTransposed(page)) {
+                scanTransposedPage(firstRow, page, index);
+            } else if (index.isCandidate(page, slot)) {
+                scanDecodedPage(firstRow, Math.min(PAGE_LENGTH, toRow - firstRow), index.isMixed(page));
+            } else if (index.isMixed(page)) {
+                scanPage(firstRow, Math.min(PAGE_LENGTH, toRow - firstRow));
+            }
+        }
+    }
+
+    private void scanTransposedPage(int firstRow, int page, SlotIndex index) {
+        int memberCount = 0;
+        for (int word = 0; word < SlotIndex.WORDS_PER_PAGE; word++) {
+            long staleRows = index.getStaleRows(page, word);
+            for (long rows = index.getRows(page, slot, word) | staleRows; rows != 0; rows &= rows - 1) {
+                int row = firstRow + word * Long.SIZE + Long.numberOfTrailingZeros(rows);
+                if ((staleRows & (1L << row)) == 0 || filter.test(sliceSets.getInt(row))) {
+                    buffer[memberCount++] = row;
+                }
+            }
+        }
+        visitMembers(memberCount);
+    }
+
     private void scanPage(int firstRow, int rowCount) {
         int page = firstRow >> PAGE_SHIFT;
         boolean isConstant = sliceSets.isConstantPage(page);
@@ -72,14 +111,23 @@ final class SliceScan {
                         page, SetStore.getSingleton(slot), OfficeSets.ALL, BlockHeap.RESERVED_ID_COUNT)) {
             return;
         }
+        scanDecodedPage(firstRow, rowCount, !isConstant);
+    }
+
+    private void scanDecodedPage(int firstRow, int rowCount, boolean prefetchesSets) {
         sliceSets.copyInts(firstRow, rowCount, buffer);
         clearUnchangedRows(firstRow, rowCount);
-        if (!isConstant) {
+        if (prefetchesSets) {
             prefetchNewSets(rowCount);
         }
-        int memberCount = selectMembers(firstRow, rowCount);
+        visitMembers(selectMembers(firstRow, rowCount));
+    }
+
+    /** Passes the first rows of {@link #buffer} to the consumer. */
+    private void visitMembers(int memberCount) {
+        table.index.copyAddresses(buffer, memberCount, addresses);
         for (int member = 0; member < memberCount; member++) {
-            consumer.accept(buffer[member], table.index.getAddress(buffer[member]));
+            consumer.accept(buffer[member], addresses[member]);
         }
     }
 

@@ -63,6 +63,8 @@ public final class SliceStore implements Slices, AutoCloseable {
     private final StoreResources resources;
     private final OfficeDirectory offices;
     private final KeyGraph graph;
+    private final SlotIndexCache slotIndexes =
+            new SlotIndexCache(Runtime.getRuntime().maxMemory() / 6);
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile State state = State.LOADING;
@@ -313,6 +315,7 @@ public final class SliceStore implements Slices, AutoCloseable {
         ChangeSet changes = previousState == State.WRITING || (previousState == State.COMMITTED && graph.readsClock())
                 ? finishBatch(position)
                 : ChangeSet.EMPTY;
+        slotIndexes.evictUnusedIndexes(position.createdMicros());
         // An edge may reference ids that only its unfinished multisets would mark as used.
         resources.commitBatch(position, graph.getBuildQueue().isEmpty());
         state = State.COMMITTED;
@@ -340,6 +343,7 @@ public final class SliceStore implements Slices, AutoCloseable {
         graph.resolveNewOffices();
         graph.getStages().forEach(Stage::propagateChanges);
         graph.publishActiveLayers();
+        getTables().forEach(slotIndexes::updateIndexes);
         SpillArray entries = resources.createSpillArray();
         try {
             return new ChangeSetBuilder(getTables(), resources, offices.getSlotLimit(), entries)
@@ -503,7 +507,17 @@ public final class SliceStore implements Slices, AutoCloseable {
 
     @Override
     public void scanRows(int table, int fromRow, int toRow, int slot, long changedAfter, RowConsumer consumer) {
-        getCommittedTable(table).rows.scanRows(fromRow, toRow, slot, changedAfter, consumer);
+        TableGraph scanned = getCommittedTable(table);
+        int endRow = Math.min(toRow, scanned.getRowLimit());
+        SliceScan scan = new SliceScan(scanned.rows, getSets(), slot, changedAfter, consumer);
+        SlotIndex index = changedAfter < 0
+                ? slotIndexes.findIndex(scanned, fromRow, endRow, slot, getSets(), getSlotLimit())
+                : null;
+        if (index == null) {
+            scan.scanRows(fromRow, endRow);
+        } else {
+            scan.scanRange(fromRow, endRow, index);
+        }
     }
 
     private List<TableGraph> getTables() {

@@ -213,7 +213,7 @@ final class SlotMapWriter {
     }
 
     /** Swaps the off-diagonal quadrants of the matrix at {@code start}, then those of each quadrant, and so on. */
-    private static void transposeMatrix(long[] rows, int start) {
+    static void transposeMatrix(long[] rows, int start) {
         long lowColumns = 0xFFFF_FFFFL;
         for (int half = BLOCK_SIZE / 2; half > 0; half /= 2) {
             for (int pair = 0; pair < BLOCK_SIZE / 2; pair++) {

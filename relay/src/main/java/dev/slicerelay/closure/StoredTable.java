@@ -264,10 +264,4 @@ final class StoredTable {
             }
         });
     }
-
-    /** Implements {@link Slices#scanRows}. */
-    void scanRows(int fromRow, int toRow, int slot, long changedAfter, Slices.RowConsumer consumer) {
-        new SliceScan(this, resources.getSets(), slot, changedAfter, consumer)
-                .scanRows(fromRow, Math.min(toRow, getRowLimit()));
-    }
 }

@@ -176,7 +176,18 @@ public final class KeyIndex {
 
     /** Returns the address of the row's image, or {@link RowImages#ABSENT}. */
     public long getAddress(int id) {
-        long entry = locations.getEntry(id);
+        return toAddress(locations.getEntry(id));
+    }
+
+    /** As {@link #getAddress} for the first {@code count} of {@code ids}, and faster if they ascend. */
+    public void copyAddresses(int[] ids, int count, long[] addresses) {
+        locations.copyEntries(ids, count, addresses);
+        for (int index = 0; index < count; index++) {
+            addresses[index] = toAddress(addresses[index]);
+        }
+    }
+
+    private static long toAddress(long entry) {
         return (entry & HAS_ROW) != 0 ? entry & ADDRESS_MASK : RowImages.ABSENT;
     }
 

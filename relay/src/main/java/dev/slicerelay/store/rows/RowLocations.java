@@ -86,6 +86,22 @@ final class RowLocations {
                 : entry;
     }
 
+    /** Writes the entries of the first {@code count} of {@code ids} to {@code entries}. It reads a group once for consecutive ids in it. */
+    void copyEntries(int[] ids, int count, long[] entries) {
+        int group = -1;
+        long packedRows = 0;
+        long packedEntry = 0;
+        for (int index = 0; index < count; index++) {
+            int id = ids[index];
+            if (id >> GROUP_SHIFT != group) {
+                group = id >> GROUP_SHIFT;
+                packedRows = getLong(group, PRESENT_ROWS) & ~getLong(group, LISTED_ROWS);
+                packedEntry = HAS_ROW | getBlockAddress(group);
+            }
+            entries[index] = (packedRows & (1L << id)) != 0 ? packedEntry | Addresses.getGroupOffset(id) : getEntry(id);
+        }
+    }
+
     private long getImpliedEntry(int group, long bit) {
         return (getLong(group, PRESENT_ROWS) & bit) != 0 ? HAS_ROW | IN_BLOCK : 0;
     }
