@@ -108,6 +108,7 @@ final class DeliveryReceiver {
             throw new MalformedDataException(
                     "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
         }
+        database.expectDelivery(begin.expectedRowCount());
         hasPartialChunk = false;
         reception = new Reception(
                 begin,

@@ -71,9 +71,7 @@ public final class ConcurrentChanges {
     }
 
     private static BitSet listTreePages(PageStore version, int rootPageNumber) throws IOException {
-        TreeWalker walker = new TreeWalker(version);
-        walker.walkTree(rootPageNumber);
-        return walker.getReferencedPages();
+        return new TreeWalker(version, false).walkTree(rootPageNumber);
     }
 
     private BitSet listDifferingPages(BitSet pages, BitSet otherPages) {

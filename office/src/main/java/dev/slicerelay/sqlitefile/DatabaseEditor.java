@@ -11,13 +11,16 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
     /** The root of the rowid table sqlite_schema. */
     public static final int SCHEMA_ROOT_PAGE_NUMBER = 1;
 
+    final DatabaseTrees initialTrees;
+
     private final PageStore pages;
     private boolean isUsable = true;
 
     /** Checks the references between b-tree pages. */
     DatabaseEditor(PageStore pages) throws IOException {
         this.pages = pages;
-        new ReferenceChecker(pages).checkDatabase();
+        initialTrees = new DatabaseTrees(pages);
+        pages.source.declareGroups(initialTrees.listGroups());
     }
 
     /**

@@ -23,13 +23,13 @@ sealed class PageStore permits InPlacePageStore, ShadowPageStore {
     private static final int TEXT_ENCODING_OFFSET = 56;
     private static final int VALID_FOR_OFFSET = 92;
 
+    final PageSource source;
     final int pageSize;
     final int lockBytePageNumber;
     final byte[] firstPage;
     final BitSet freePages = new BitSet();
     int pageCount;
 
-    private final PageSource source;
     private int schemaCookieIncrement;
 
     /** Reads and checks the database header and the free list. */

@@ -12,7 +12,7 @@ import java.util.BitSet;
  */
 final class ShadowAllocator {
     /** Writing a part of a block of the page cache makes the kernel read the block first. */
-    private static final int BLOCK_BYTES = 4096;
+    static final int BLOCK_BYTES = 4096;
 
     private static final int MAX_EXTENT_BYTES = 1024 * 1024;
 

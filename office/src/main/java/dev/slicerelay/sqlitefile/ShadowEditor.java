@@ -35,6 +35,7 @@ public final class ShadowEditor extends DatabaseEditor {
     private ShadowEditor(ShadowPageStore pages) throws IOException {
         super(pages);
         this.pages = pages;
+        baseTreePages.putAll(initialTrees.getLargeTrees());
     }
 
     /**

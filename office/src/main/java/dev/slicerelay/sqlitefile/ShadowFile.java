@@ -7,8 +7,8 @@ import java.io.IOException;
  * once, and keeps its content even if another connection commits a page with that number.
  */
 public interface ShadowFile {
-    /** The caller may reuse {@code content}. */
-    void writePage(int pageNumber, byte[] content) throws IOException;
+    /** The caller may reuse {@code content}. Interior pages are numbered from other runs than the rest. */
+    void writePage(int pageNumber, byte[] content, boolean isInterior) throws IOException;
 
     void readPage(int pageNumber, byte[] target) throws IOException;
 

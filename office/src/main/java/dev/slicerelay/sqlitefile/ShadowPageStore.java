@@ -80,7 +80,8 @@ final class ShadowPageStore extends PageStore {
         if (isRoot || isLocked) {
             heldPages.put(pageNumber, Arrays.copyOf(content, pageSize));
         } else {
-            file.writePage(pageNumber, content);
+            byte type = content[0];
+            file.writePage(pageNumber, content, type == TreePage.getPageType(true, false) || type == TreePage.getPageType(false, false));
         }
     }
 

@@ -33,7 +33,10 @@ final class TreeMerger {
     private final TreePage[] path = new TreePage[TreePage.MAX_TREE_DEPTH];
 
     private final LevelBuilder[] builders = new LevelBuilder[TreePage.MAX_TREE_DEPTH];
+    private final ChangeDensity density;
     private int levelCount;
+    /** The depth of the leaves, or -1 until one has been opened. */
+    private int leafDepth = -1;
     /** The depth of the builder that received the latest subtree or leaf, or -1. */
     private int lastDepth = -1;
     /** The separator before the next page to be opened. It is a copy, since a change may free its overflow pages. */
@@ -64,6 +67,7 @@ final class TreeMerger {
         uniquenessChecker = checksPrefix ? new UniquenessChecker(order, rootPageNumber, uniqueFieldCount) : null;
         comparator = new CellComparator(order);
         lowerBound = new SavedKey(order);
+        density = new ChangeDensity(payloads.pages);
     }
 
     void mergeTree() throws IOException {
@@ -127,7 +131,10 @@ final class TreeMerger {
         boolean containsChange = hasChange
                 && (separators == null
                         || comparator.compareKeys(changes.block, changes.index, separators, separatorIndex) <= 0);
-        if (containsChange || (uniquenessChecker != null && uniquenessChecker.needsSuccessor())) {
+        boolean isLeaf = depth == leafDepth;
+        if (containsChange
+                || (isLeaf && density.prefersRewrite())
+                || (uniquenessChecker != null && uniquenessChecker.needsSuccessor())) {
             return false;
         }
         for (; lastDepth >= depth; lastDepth--) {
@@ -145,6 +152,7 @@ final class TreeMerger {
             // Nothing else remains, so the content of this page moves to the root.
             return false;
         }
+        density.recordUnchangedPage(isLeaf);
         lastDepth = depth - 1;
         passedSeparators = separators;
         passedSeparatorIndex = separatorIndex;
@@ -154,10 +162,15 @@ final class TreeMerger {
     private void mergeLeaf(int depth, @Nullable TreePage separators, int separatorIndex) throws IOException {
         TreePage leaf = path[depth];
         LevelBuilder builder = builders[depth];
+        leafDepth = depth;
         isLeafReplaced = false;
         mergeCells(builder, leaf, 0, leaf.count, separators == null);
-        if (!isLeafReplaced && (depth == 0 || tryPassSubtree(depth, leaf.pageNumber, separators, separatorIndex))) {
+        if (isLeafReplaced) {
+            density.recordChangedLeaf();
+        } else if (depth == 0 || tryPassSubtree(depth, leaf.pageNumber, separators, separatorIndex)) {
             return;
+        } else {
+            density.recordUnchangedPage(true);
         }
         keepCells(builder, leaf, leaf.count);
         if (separators != null) {

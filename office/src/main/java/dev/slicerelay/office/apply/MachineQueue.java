@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply;
 
+import java.nio.channels.FileLock;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,6 +66,11 @@ public final class MachineQueue {
         return createSharedQueue("-large-checkpoints.lock", LARGE_CHECKPOINT_TURN_COUNT);
     }
 
+    /** Returns the file of this user's {@link DiskShare}s, which wait for no turn. */
+    static MachineQueue forDiskShares() {
+        return createSharedQueue("-disk.lock", 0);
+    }
+
     private static MachineQueue createSharedQueue(String fileSuffix, int turnCount) {
         // Services with systemd's PrivateTmp share /dev/shm, but not the temporary directory.
         String directory =
@@ -115,13 +121,7 @@ public final class MachineQueue {
     private @Nullable FileChannel awaitTurn(int usableCount, BooleanSupplier isCancelled) {
         FileChannel channel = null;
         try {
-            channel = FileChannel.open(
-                    file.toPath(),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    LinkOption.NOFOLLOW_LINKS);
-            requireOwnFile();
+            channel = openFile();
             pollTurns(channel, usableCount, isCancelled);
         } catch (IOException e) {
             LOG.debug("Continuing without a turn from {}", file, e);
@@ -150,6 +150,22 @@ public final class MachineQueue {
         }
     }
 
+    FileChannel openFile() throws IOException {
+        FileChannel channel = FileChannel.open(
+                file.toPath(),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                LinkOption.NOFOLLOW_LINKS);
+        try {
+            requireOwnFile();
+            return channel;
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
     private void requireOwnFile() throws IOException {
         Path path = file.toPath();
         UserPrincipal user = path.getFileSystem()
@@ -162,7 +178,7 @@ public final class MachineQueue {
 
     private boolean tryTakeTurn(FileChannel channel, int usableCount, boolean hasWaited) throws IOException {
         int turn = 0;
-        while (turn < usableCount && !tryLockByte(channel, turn)) {
+        while (turn < usableCount && tryLockByte(channel, turn) == null) {
             turn++;
         }
         if (turn == usableCount) {
@@ -174,12 +190,12 @@ public final class MachineQueue {
         return turn < usableCount;
     }
 
-    private static boolean tryLockByte(FileChannel channel, int offset) throws IOException {
+    /** Returns null if another office, in this process or another, has the lock. */
+    static @Nullable FileLock tryLockByte(FileChannel channel, int offset) throws IOException {
         try {
-            return channel.tryLock(offset, 1, false) != null;
+            return channel.tryLock(offset, 1, false);
         } catch (OverlappingFileLockException _) {
-            // Another office in this process has the lock.
-            return false;
+            return null;
         }
     }
 }

@@ -41,6 +41,9 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Sets what the next deliveries know about changed keys, by which local data follows its rows. The caller closes {@code keys}. */
     default void setDeliveredKeys(DeliveredKeys keys) {}
 
+    /** Announces a delivery of about {@code rowCount} rows, so that the disk can work while it arrives. */
+    default void expectDelivery(long rowCount) {}
+
     /** Sets the limits beyond which {@link #applyDelivery} throws {@link RemovalRefusedException}. */
     default void setRemovalLimits(Message.RemovalLimits limits) {}
 

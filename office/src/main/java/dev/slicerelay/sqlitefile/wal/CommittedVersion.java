@@ -1,5 +1,7 @@
 package dev.slicerelay.sqlitefile.wal;
 
+import java.util.BitSet;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.sqlitefile.PageSource;
@@ -18,6 +20,7 @@ public final class CommittedVersion implements PageSource, Closeable {
     private static final int VALID_FOR_OFFSET = 92;
 
     private final WalFiles files;
+    private final PrefetchingFile databaseFile;
     private final WalIndexHeader header;
     private final int pageSize;
     private final ReadAheadFile database;
@@ -29,6 +32,7 @@ public final class CommittedVersion implements PageSource, Closeable {
     public CommittedVersion(WalFiles files, PrefetchingFile databaseFile, WalIndexHeader header) throws IOException {
         header.requireValid();
         this.files = files;
+        this.databaseFile = databaseFile;
         this.header = header;
         pageSize = header.getPageSize();
         pageCount = header.getPageCount();
@@ -82,6 +86,16 @@ public final class CommittedVersion implements PageSource, Closeable {
         } else {
             wal.readPage(FrameWriter.getEndOffset(frame, pageSize) - pageSize, target);
         }
+    }
+
+    @Override
+    public void prefetchPages(BitSet pages, int start, int count) {
+        databaseFile.requestNextPages(pages, start, count, pageSize);
+    }
+
+    @Override
+    public void declareGroups(List<BitSet> groups) {
+        databaseFile.declareGroups(groups, pageSize);
     }
 
     /** Returns the pages that this version's commits have written after {@code frame}, except in {@code skippedFrames}. */

@@ -1,5 +1,7 @@
 package dev.slicerelay.sqlitefile.wal;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.sqlitefile.ShadowEditor;
 import java.io.IOException;
@@ -9,13 +11,11 @@ import java.util.BitSet;
 import java.util.Queue;
 
 /**
- * Writes pages straight into unused parts of the database file, in runs. Each run goes to the disk at once, so the disk works while
- * the merge computes, and the final sync has little to wait for. So has the sync of an application, since the bytes in flight are
- * bounded. Not thread-safe.
+ * Writes pages straight into unused parts of the database file, in runs. One batch of runs goes to the disk while the merge computes
+ * the next. So the final sync has little to wait for, and neither has that of an application. Not thread-safe.
  */
 public final class DirectPageWriter implements ShadowWriter {
-    private static final int RUN_BYTES = 1024 * 1024;
-    private static final long MAX_IN_FLIGHT_BYTES = 3L * 1024 * 1024;
+    private static final int RUN_BYTES = 256 * 1024;
 
     private static final BufferPool BUFFERS = new BufferPool(RUN_BYTES);
 
@@ -25,19 +25,23 @@ public final class DirectPageWriter implements ShadowWriter {
     private final CheckpointExclusion exclusion;
     private final int pageSize;
     private final long initialLength;
-    private final Queue<Range> inFlightRanges = new ArrayDeque<>();
-    // Leaves and interior pages are allocated from different runs.
-    private Run latestRun = new Run();
-    private Run otherRun = new Run();
+    private final List<Range> dirtyRanges = new ArrayList<>();
+    private List<Range> inFlightRanges = List.of();
+    private final Run leafRun = new Run();
+    private final Run interiorRun = new Run();
 
     private ReadAheadFile reader;
     private boolean isReaderStale;
-    private long inFlightBytes;
+    private long dirtyBytes;
     private int lastPageNumber;
     private boolean isSynced = true;
     private boolean closed;
 
-    private record Range(long offset, int length) {}
+    private record Range(long offset, int length) {
+        long getEndOffset() {
+            return offset + length;
+        }
+    }
 
     /** Consecutive pages that have not been written yet. */
     private final class Run {
@@ -92,18 +96,13 @@ public final class DirectPageWriter implements ShadowWriter {
     }
 
     @Override
-    public void writePage(int pageNumber, byte[] content) throws IOException {
-        if (pageNumber != latestRun.end) {
-            Run run = otherRun;
-            otherRun = latestRun;
-            latestRun = run;
-            if (pageNumber != run.end) {
-                flushRun(run);
-                run.start = pageNumber;
-                run.end = pageNumber;
-            }
+    public void writePage(int pageNumber, byte[] content, boolean isInterior) throws IOException {
+        Run run = isInterior ? interiorRun : leafRun;
+        if (pageNumber != run.end) {
+            flushRun(run);
+            run.start = pageNumber;
+            run.end = pageNumber;
         }
-        Run run = latestRun;
         run.buffer.put((run.end++ - run.start) * pageSize, content, 0, pageSize);
         lastPageNumber = Math.max(lastPageNumber, pageNumber);
         if ((long) pageNumber * pageSize % RUN_BYTES == 0) {
@@ -120,19 +119,26 @@ public final class DirectPageWriter implements ShadowWriter {
         isReaderStale = true;
         exclusion.runWhileHeld(() -> file.writeBytes(range.offset(), run.buffer, range.length()));
         run.start = run.end;
-        file.startWriteback(range.offset(), range.length());
-        inFlightRanges.add(range);
-        inFlightBytes += range.length();
-        while (inFlightBytes > MAX_IN_FLIGHT_BYTES) {
-            Range oldest = inFlightRanges.remove();
-            inFlightBytes -= oldest.length();
-            file.awaitWriteback(oldest.offset(), oldest.length());
+        boolean isAdjacent = !dirtyRanges.isEmpty() && dirtyRanges.getLast().getEndOffset() == range.offset();
+        Range first = isAdjacent ? dirtyRanges.removeLast() : range;
+        dirtyRanges.add(new Range(first.offset(), (int) (range.getEndOffset() - first.offset())));
+        dirtyBytes += range.length();
+        if (dirtyBytes >= source.getBudget().getByteCount()) {
+            for (Range previous : inFlightRanges) {
+                file.awaitWriteback(previous.offset(), previous.length());
+            }
+            inFlightRanges = List.copyOf(dirtyRanges);
+            dirtyRanges.clear();
+            dirtyBytes = 0;
+            for (Range next : inFlightRanges) {
+                file.startWriteback(next.offset(), next.length());
+            }
         }
     }
 
     @Override
     public void readPage(int pageNumber, byte[] target) throws IOException {
-        if (!latestRun.tryReadPage(pageNumber, target) && !otherRun.tryReadPage(pageNumber, target)) {
+        if (!leafRun.tryReadPage(pageNumber, target) && !interiorRun.tryReadPage(pageNumber, target)) {
             if (isReaderStale) {
                 isReaderStale = false;
                 reader = createReader();
@@ -143,15 +149,16 @@ public final class DirectPageWriter implements ShadowWriter {
 
     @Override
     public void syncPages() throws IOException {
-        flushRun(otherRun);
-        flushRun(latestRun);
+        flushRun(interiorRun);
+        flushRun(leafRun);
         if (!isSynced) {
             // A failed writeback is reported to each descriptor once, so this one must not keep it for the next merge.
             file.awaitWriteback(0, 0);
             FileOperations.syncFile(file.getPath(), files.database());
             isSynced = true;
-            inFlightRanges.clear();
-            inFlightBytes = 0;
+            inFlightRanges = List.of();
+            dirtyRanges.clear();
+            dirtyBytes = 0;
         }
     }
 
@@ -172,8 +179,8 @@ public final class DirectPageWriter implements ShadowWriter {
     public void close() {
         if (!closed) {
             closed = true;
-            BUFFERS.releaseBuffer(latestRun.buffer);
-            BUFFERS.releaseBuffer(otherRun.buffer);
+            BUFFERS.releaseBuffer(leafRun.buffer);
+            BUFFERS.releaseBuffer(interiorRun.buffer);
         }
     }
 }

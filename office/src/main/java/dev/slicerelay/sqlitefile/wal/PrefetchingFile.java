@@ -4,32 +4,46 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 
 /**
  * Reads a database file for a merge, and replaces the kernel's read-ahead, which is too short for a merge or too long for its
- * scattered reads. The file is divided into regions. A few reads of a region cost as much as reading all of it, so the whole
- * region is then requested. While the reads cover consecutive regions, the next ones are requested too.
+ * scattered reads, and does not know where a b-tree ends. Not thread-safe.
+ *
+ * <p>The file is divided into regions. A few reads of a region cost as much as reading all of it, so the b-tree's other pages in
+ * the region are then requested. While the reads are dense, so are its next pages in the file, in growing batches.
  */
 public final class PrefetchingFile implements ReadAheadFile.Source {
     static final int MAX_READ_BYTES = 64 * 1024;
 
-    private static final int REGION_SHIFT = 20;
-    /** A disk transfers a region in the time of about this many requests. */
-    private static final int PREFETCH_READ_COUNT = 4;
+    private static final int REGION_BYTES = 256 * 1024;
 
-    private static final int DENSE_READ_COUNT = 8;
-    private static final int MAX_AHEAD_COUNT = 4;
+    /** Linux reads no more than this for one piece of advice on a common device. */
+    private static final int MAX_REQUEST_BYTES = 1024 * 1024;
+
+    /** A disk transfers this much in about the time of another request. */
+    private static final int MAX_GAP_BYTES = 128 * 1024;
+
+    private static final int PREFETCH_READ_COUNT = 2;
+    private static final int DENSE_READ_COUNT = 3;
 
     /** Dropping a shorter range from the page cache is not worth a call. */
     private static final int MIN_EVICTED_BYTES = 64 * 1024;
 
     private final NativeFile file;
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_READ_BYTES);
-    private final BitSet requestedRegions = new BitSet();
+    private final IoBudget budget;
+    private final ByteBuffer buffer;
+    private final BitSet requestedPages = new BitSet();
+    private List<BitSet> groups = List.of();
+    private int[] denseRegionCounts = new int[0];
     private byte[] readCounts = new byte[0];
+    private int pageSize;
 
-    public PrefetchingFile(NativeFile file) {
+    public PrefetchingFile(NativeFile file, IoBudget budget) {
         this.file = file;
+        this.budget = budget;
+        buffer = ByteBuffer.allocateDirect(MAX_READ_BYTES);
         file.adviseRange(0, 0, NativeFile.Advice.RANDOM);
     }
 
@@ -37,55 +51,109 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
         return file;
     }
 
-    /** Starts another merge, before which the page cache may have dropped any region. */
-    public void forgetReads() {
-        requestedRegions.clear();
+    IoBudget getBudget() {
+        return budget;
+    }
+
+    /** Starts another merge, before which the page cache may have dropped any page. */
+    void declareGroups(List<BitSet> pageGroups, int newPageSize) {
+        groups = pageGroups;
+        pageSize = newPageSize;
+        denseRegionCounts = new int[groups.size()];
         readCounts = new byte[0];
+        requestedPages.clear();
+    }
+
+    public void endMerge() {
+        budget.releaseBudget();
+        declareGroups(List.of(), pageSize);
     }
 
     @Override
     public int readBytes(long offset, byte[] target, int targetIndex, int maxLength) throws IOException {
-        recordRead((int) (offset >> REGION_SHIFT));
+        for (int group = 0; group < groups.size(); group++) {
+            int pageNumber = (int) (offset / pageSize) + 1;
+            if (groups.get(group).get(pageNumber)) {
+                recordRead(group, pageNumber);
+                break;
+            }
+        }
         int count = file.readBytes(offset, buffer, maxLength);
         buffer.get(0, target, targetIndex, count);
         return count;
     }
 
-    /** Drops {@code pages} from the page cache. */
-    public void evictPages(BitSet pages, int pageSize) {
-        for (int start = pages.nextSetBit(0); start >= 0; ) {
-            int end = pages.nextClearBit(start);
-            long length = (long) (end - start) * pageSize;
-            if (length >= MIN_EVICTED_BYTES) {
-                file.adviseRange((start - 1L) * pageSize, length, NativeFile.Advice.DONT_NEED);
-            }
-            start = pages.nextSetBit(end);
-        }
-    }
-
-    private void recordRead(int region) {
+    private void recordRead(int group, int pageNumber) {
+        int regionLength = REGION_BYTES / pageSize;
+        int region = (pageNumber - 1) / regionLength;
+        int regionEnd = (int) Math.min((region + 1L) * regionLength + 1, Integer.MAX_VALUE);
         if (region >= readCounts.length) {
             readCounts = Arrays.copyOf(readCounts, 2 * region + 1);
         }
-        if (readCounts[region] == DENSE_READ_COUNT) {
-            return;
+        if (readCounts[region] < Byte.MAX_VALUE) {
+            readCounts[region]++;
         }
-        int readCount = ++readCounts[region];
-        if (readCount == PREFETCH_READ_COUNT) {
-            requestRegion(region);
-        } else if (readCount == DENSE_READ_COUNT) {
-            for (int distance = 1;
-                    distance <= Math.min(region, MAX_AHEAD_COUNT) && readCounts[region - distance] == DENSE_READ_COUNT;
-                    distance++) {
-                requestRegion(region + distance);
+        BitSet pages = groups.get(group);
+        if (readCounts[region] >= PREFETCH_READ_COUNT && !requestedPages.get(pageNumber)) {
+            requestMissingPages(pages, region * regionLength + 1, regionEnd);
+        }
+        if (readCounts[region] == DENSE_READ_COUNT) {
+            int batchLength = (int) Math.min((long) ++denseRegionCounts[group] * regionLength, budget.getByteCount() / pageSize);
+            int lastNeededPage = skipPages(pages, regionEnd, Math.max(regionLength, batchLength / 4)) - 1;
+            if (lastNeededPage >= regionEnd && !requestedPages.get(lastNeededPage)) {
+                requestMissingPages(pages, regionEnd, skipPages(pages, regionEnd, batchLength));
             }
         }
     }
 
-    private void requestRegion(int region) {
-        if (!requestedRegions.get(region)) {
-            requestedRegions.set(region);
-            file.adviseRange((long) region << REGION_SHIFT, 1 << REGION_SHIFT, NativeFile.Advice.WILL_NEED);
+    /** Returns the page after the first {@code count} of {@code pages} from {@code start} on, or after the last one. */
+    private static int skipPages(BitSet pages, int start, int count) {
+        int end = start;
+        for (int remaining = count, next = pages.nextSetBit(end); remaining > 0 && next >= 0; next = pages.nextSetBit(end)) {
+            end = (int) Math.min(pages.nextClearBit(next), (long) next + remaining);
+            remaining -= end - next;
+        }
+        return end;
+    }
+
+    private void requestMissingPages(BitSet pages, int start, int end) {
+        BitSet missingPages = pages.get(start, end);
+        missingPages.andNot(requestedPages.get(start, end));
+        requestPages(missingPages, start, pageSize);
+        requestedPages.set(start, end);
+    }
+
+    /** Starts to read the first {@code count} of {@code pages} from {@code start} on, and returns the page after them. */
+    int requestNextPages(BitSet pages, int start, int count, int pageBytes) {
+        int end = skipPages(pages, start, count);
+        requestPages(pages.get(start, end), start, pageBytes);
+        return end;
+    }
+
+    /** Starts to read page {@code firstPageNumber + i} for each bit {@code i} of {@code pages}. */
+    private void requestPages(BitSet pages, int firstPageNumber, int pageBytes) {
+        for (int start = pages.nextSetBit(0); start >= 0; ) {
+            int limit = (int) Math.min((long) start + MAX_REQUEST_BYTES / pageBytes, Integer.MAX_VALUE);
+            int end = start;
+            int next = start;
+            for (; next >= 0 && next < limit && next - end <= MAX_GAP_BYTES / pageBytes; next = pages.nextSetBit(end)) {
+                end = Math.min(pages.nextClearBit(next), limit);
+            }
+            file.adviseRange(
+                    (firstPageNumber + start - 1L) * pageBytes, (long) (end - start) * pageBytes, NativeFile.Advice.WILL_NEED);
+            start = next;
+        }
+    }
+
+    /** Drops {@code pages} from the page cache. */
+    public void evictPages(BitSet pages, int pageBytes) {
+        for (int start = pages.nextSetBit(0); start >= 0; ) {
+            int end = pages.nextClearBit(start);
+            long length = (long) (end - start) * pageBytes;
+            if (length >= MIN_EVICTED_BYTES) {
+                file.adviseRange((start - 1L) * pageBytes, length, NativeFile.Advice.DONT_NEED);
+            }
+            start = pages.nextSetBit(end);
         }
     }
 }

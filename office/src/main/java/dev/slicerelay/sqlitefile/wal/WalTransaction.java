@@ -1,5 +1,7 @@
 package dev.slicerelay.sqlitefile.wal;
 
+import java.util.BitSet;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.sqlitefile.PageTransaction;
@@ -111,6 +113,16 @@ public final class WalTransaction implements PageTransaction, Closeable {
         } else {
             log.readPage(frame, target);
         }
+    }
+
+    @Override
+    public void prefetchPages(BitSet pages, int start, int count) {
+        base.prefetchPages(pages, start, count);
+    }
+
+    @Override
+    public void declareGroups(List<BitSet> groups) {
+        base.declareGroups(groups);
     }
 
     @Override

@@ -114,6 +114,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public void expectDelivery(long rowCount) {
+        Schema stored = writer == null ? null : writer.getSchema();
+        if (stored != null && rowCount > MAX_SCATTERED_ROW_COUNT && rowCount >= thresholds.minMergedRowCount()) {
+            backend.prefetchIndexes(stored.tables(), rowCount);
+        }
+    }
+
+    @Override
     public void setRemovalLimits(Message.RemovalLimits limits) {
         removalLimits = limits;
     }

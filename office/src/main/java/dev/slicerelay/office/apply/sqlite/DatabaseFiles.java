@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import dev.slicerelay.office.apply.DiskShare;
+import dev.slicerelay.sqlitefile.wal.TreePrefetch;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.FileOperations;
@@ -36,6 +39,7 @@ final class DatabaseFiles implements AutoCloseable {
     private final SqlSession lastSession;
     private @Nullable DirectFile directWal;
     private @Nullable NativeFile nativeDatabase;
+    private @Nullable TreePrefetch prefetch;
     private @Nullable PrefetchingFile prefetchingFile;
     private @Nullable String walLossMessage;
 
@@ -72,12 +76,34 @@ final class DatabaseFiles implements AutoCloseable {
         return new WalFiles(content, wal.path(), walContent, directWal, walIndexFile.file());
     }
 
-    /** Returns the reader of page merges, which only the writer's thread may use. Needs Linux on x86-64. */
+    /** Returns the reader of page merges, which only the writer's thread may use. It ends a prefetch. Needs Linux on x86-64. */
     PrefetchingFile getPrefetchingFile() throws IOException, SQLException {
+        stopPrefetch();
         if (prefetchingFile == null) {
-            prefetchingFile = new PrefetchingFile(getNativeDatabase());
+            prefetchingFile = new PrefetchingFile(getNativeDatabase(), new DiskShare());
         }
         return prefetchingFile;
+    }
+
+    /** See {@link TreePrefetch#startPrefetch}. Only the writer's thread may call it. */
+    void startPrefetch(List<Integer> rootPageNumbers, long maxByteCount) throws IOException, SQLException {
+        prefetch = new TreePrefetch(getWalFiles(), getPrefetchingFile());
+        prefetch.startPrefetch(rootPageNumbers, maxByteCount);
+    }
+
+    /** Follows each use of {@link #getPrefetchingFile}. */
+    void endMerge() {
+        stopPrefetch();
+        if (prefetchingFile != null) {
+            prefetchingFile.endMerge();
+        }
+    }
+
+    private void stopPrefetch() {
+        if (prefetch != null) {
+            prefetch.stopPrefetch();
+            prefetch = null;
+        }
     }
 
     /** Needs Linux on x86-64. */
@@ -144,6 +170,7 @@ final class DatabaseFiles implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
+        stopPrefetch();
         try (lastSession;
                 DirectFile _ = directWal) {
             walContent.close();

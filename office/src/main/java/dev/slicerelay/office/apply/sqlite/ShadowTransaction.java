@@ -105,7 +105,6 @@ public final class ShadowTransaction implements AutoCloseable {
         evidence.ifPresent(text -> LOG.info("A page merge writes through the WAL: {}", text));
         WalFiles files = log.files().getWalFiles();
         PrefetchingFile databaseFile = log.files().getPrefetchingFile();
-        databaseFile.forgetReads();
         CommittedVersion version = beginSnapshot();
         base = version;
         pages = evidence.isPresent()
@@ -221,6 +220,7 @@ public final class ShadowTransaction implements AutoCloseable {
     }
 
     private void closeFiles() {
+        log.files().endMerge();
         try (CheckpointExclusion _ = exclusion;
                 CommittedVersion _ = base;
                 ShadowWriter writer = pages) {

@@ -1,5 +1,10 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import java.util.List;
+import java.util.ArrayList;
+import dev.slicerelay.model.Table;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ConfigurationException;
@@ -32,6 +37,10 @@ public final class SqliteBackend implements Backend {
     /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
     static final int WRITER_CACHE_KIB = 1024;
 
+    /** A guess, which bounds what a delivery to other tables wastes. */
+    private static final long PREFETCHED_BYTES_PER_ROW = 512;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SqliteBackend.class);
     private static final int READER_CACHE_KIB = 256;
     private static final ModuleDescriptor.Version MIN_DRIVER_VERSION = ModuleDescriptor.Version.parse("3.55");
 
@@ -128,6 +137,28 @@ public final class SqliteBackend implements Backend {
     public void setReadAhead(boolean isEnabled) {
         requireNonNull(writerDescriptor)
                 .setReadAhead(requireNonNull(writer).getLog().files(), isEnabled);
+    }
+
+    /** Which tables change is not known yet. A table's rows are mostly appended or adjacent, and its index entries scattered. */
+    @Override
+    public void prefetchIndexes(List<Table> tables, long rowCount) {
+        if (!PageAccess.isPlatformSupported()) {
+            return;
+        }
+        SqliteDialect dialect = requireNonNull(writer);
+        try {
+            List<Integer> rootPages = new ArrayList<>();
+            for (Table table : tables) {
+                rootPages.addAll(dialect.getSession()
+                        .queryList(
+                                "SELECT rootpage FROM sqlite_schema WHERE type = 'index' AND tbl_name = ? COLLATE NOCASE",
+                                result -> result.getInt(1),
+                                dialect.getTableName(table).name()));
+            }
+            dialect.getLog().files().startPrefetch(rootPages, rowCount * PREFETCHED_BYTES_PER_ROW);
+        } catch (IOException | SQLException e) {
+            LOG.debug("Cannot prefetch the indexes of {}", file, e);
+        }
     }
 
     private SqlSession openSession(String parameters, String... setupStatements) throws SQLException {

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import java.util.BitSet;
+import java.util.List;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.PageTransaction;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
@@ -71,7 +73,6 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
             log.files().requireUnchanged();
             log.beginTransaction();
             primeLog(log);
-            log.files().getPrefetchingFile().forgetReads();
             transaction = new SqlitePageTransaction(session, log);
             return transaction;
         } catch (IOException e) {
@@ -119,6 +120,16 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
     }
 
     @Override
+    public void prefetchPages(BitSet pageNumbers, int start, int count) {
+        pages.prefetchPages(pageNumbers, start, count);
+    }
+
+    @Override
+    public void declareGroups(List<BitSet> groups) {
+        pages.declareGroups(groups);
+    }
+
+    @Override
     public void writePage(int pageNumber, byte[] content) throws IOException {
         pages.writePage(pageNumber, content);
     }
@@ -148,6 +159,7 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
     }
 
     private void closePages() {
+        log.files().endMerge();
         try {
             pages.close();
         } catch (IOException e) {

@@ -37,6 +37,10 @@ record ChildProcess(Process process) implements AutoCloseable {
         return "exited";
     }
 
+    boolean hasOutput() throws IOException {
+        return process.inputReader(UTF_8).ready();
+    }
+
     String requestReply(String line) throws IOException {
         process.outputWriter(UTF_8).append(line).append('\n').flush();
         return readReply();

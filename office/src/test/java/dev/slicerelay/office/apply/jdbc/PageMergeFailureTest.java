@@ -155,6 +155,45 @@ class PageMergeFailureTest {
         }
     }
 
+    /** Each sale is counted in a local column of a product, or in its saved value while the product is deleted. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "CREATE TABLE _litestream_lock (id INTEGER)"})
+    void keepsEveryUpdateOfABusyApplicationWhenKilled(String statement) throws Exception {
+        Random random = new Random(2);
+        try (SqlSession application = SqliteSessions.openSession(
+                file.toString(),
+                statement,
+                "PRAGMA busy_timeout = 60000",
+                "PRAGMA synchronous = NORMAL",
+                "ALTER TABLE product ADD sale_count INTEGER DEFAULT 0",
+                "CREATE INDEX by_sale_count ON product (sale_count)")) {
+            for (int round = 0; round < KILL_COUNT; round++) {
+                try (ChildProcess office = ChildProcess.startProcess(createCommand("none"))) {
+                    for (int count = 0; count < 3; count++) {
+                        do {
+                            sellProduct(application, random);
+                        } while (!office.hasOutput() && office.process().isAlive());
+                        assertThat(office.readReply()).matches("[0-9]+");
+                    }
+                    for (int remaining = random.nextInt(50); remaining > 0; remaining--) {
+                        sellProduct(application, random);
+                    }
+                }
+                readCheckedHorizon(application);
+                assertThat(application.queryLong("""
+                        SELECT (SELECT total(sale_count) FROM product) + total(value) FROM _slicerelay_local_value""")).isEqualTo(application.queryLong("SELECT count(*) FROM sale"));
+            }
+        }
+    }
+
+    private static void sellProduct(SqlSession application, Random random) throws SQLException, InterruptedException {
+        application.executeSql("BEGIN IMMEDIATE");
+        application.executeSql("UPDATE product SET sale_count = sale_count + 1 WHERE id = " + random.nextInt(1600));
+        application.executeSql("INSERT INTO sale SELECT randomblob(" + random.nextInt(16, 3000) + ") WHERE changes()");
+        application.executeSql("COMMIT");
+        Thread.sleep(1);
+    }
+
     private void awaitWalWrite(ChildProcess office) throws IOException, InterruptedException {
         Path wal = Path.of(file + "-wal");
         Object modificationTime = Files.getLastModifiedTime(wal);

@@ -159,6 +159,33 @@ class ShadowMergeTest {
         assertThat(Files.size(file)).isEqualTo(initialSize);
     }
 
+    @Test
+    void truncatesThePagesThatAnAbandonedMergeHasAppendedToTheFile() throws Exception {
+        loadProducts("x");
+        long[] sizes = {Files.size(file), 0};
+
+        assertThatThrownBy(() -> office.deliverChunks(office.encodeChanges(listProducts('+', 1, "y".repeat(1500))), () -> {
+                    sizes[1] = file.toFile().length();
+                    throw new IllegalStateException("the merge fails");
+                }))
+                .hasMessageContaining("the merge fails");
+
+        assertThat(Files.size(file)).isEqualTo(sizes[0]).isLessThan(sizes[1]);
+    }
+
+    @Test
+    void mergesBesideAPrefetchThatReadsOtherVersions() throws SQLException {
+        loadProducts("x");
+        for (int move = 0; move < 10; move++) {
+            office.getDatabase().expectDelivery(1_000_000);
+            office.executeSql(move % 3 == 0 ? "VACUUM" : SELL_MUCH, "PRAGMA wal_checkpoint(TRUNCATE)", SELL_MUCH);
+            office.deliverChanges(listProducts(move % 2 == 0 ? '+' : '-', 1, "y"));
+
+            assertThat(office.findMergeWarning()).isEmpty();
+        }
+        office.getDatabase().expectDelivery(1_000_000);
+    }
+
     private static void copyFile(Path source, Path target) throws IOException, InterruptedException {
         runProgram("cp", source.toString(), target.toString());
     }

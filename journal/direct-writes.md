@@ -1,0 +1,73 @@
+# Writing merged pages once, without the write lock
+
+An office with 4.7 million rows wrote 313 MB of WAL to gain 483,000, and its checkpoint wrote 311 MB more. It held the write lock for 1.0 to
+1.9 s on a fast disk and for 17 s on a slow one, so local writes timed out. [Page merge](../docs/internals/page-merge.md) describes the result.
+
+All figures are from that office, with a writer that commits every 5 ms where one is named. The machine was shared, with load averages of 10 to 70.
+Bytes are counted in system calls or at the block device. The slow disk is ext4 on a loop device, whose FUSE file serves one request at a time at
+50 MB/s, with 5 ms for each request that does not continue the last. Its read-ahead is 128 KiB, the office has one core, and the file is evicted first.
+
+RESULTS
+
+## Keeping checkpoints away from the file
+
+| Option | Outcome |
+|---|---|
+| The checkpoint lock as an open file description lock | Chosen. It excludes an embedding application too, and a blocking checkpoint returns at once. It needs `fcntl`, so the office now links one C signature. |
+| The POSIX lock that Java offers | A checkpoint in the same process ignores it, and releases it when it ends. |
+| An ordinary read transaction, followed by one commit | By `walCheckpoint`, it protects the same pages with no lock of our own. But `wal_checkpoint(TRUNCATE)` would wait for it while holding the write lock, which the merge needs. Not built. |
+
+The rules came from a prototype in Python, and each was checked against SQLite 3.56's source. Three changed:
+
+- It appended after the largest page count in page 1, the file's header or a frame. An older reader can use later pages that a direct merge has
+  written without frames, if a `VACUUM` follows. The end of the file is the bound.
+- It judged trunks by `nBackfill`, and so needed a checkpoint before each merge. The read marks give the same bound without one.
+- `sqlite3_snapshot_open` holds no lock between uses, so `nBackfillAttempted` must rise too. This rule has no test, since the driver lacks that call.
+
+Omitting the lock, the first commit, the sync of the file, the raised page count, the trunk rule, the end-of-file rule or the frame rule each makes a test fail.
+
+## Local writes to merged tables
+
+| Option | Outcome |
+|---|---|
+| Start again after any write to a merged table | A till that counts sales in a local column would always end in the locked merge. |
+| Merge the two versions page by page | Splits and rebalancing leave no common page to merge. |
+| Compare rows on the written pages, and merge the local values as a second delivery | Chosen. With the roles of local and replicated columns swapped, the existing merge maintains indexes and constraints. |
+
+The first design compared only leaves. `btreeOverwriteCell` changes an overflow page without its leaf, so a same-size update of a wide row would have been lost
+or left out of its index. The rebase now finds such rows through their index entries, and through the leaf that it remembers for each overflow page that it frees.
+
+The first allocator left the free list for the end of the file after any collision. With pages of 1 KiB, a test file then grew without bound: 20,178 pages
+after 120 moves, of which 18,082 were free. It now skips ahead in the free list, and that file stays at about 12,000 pages.
+
+## Long readers
+
+A program that ships the WAL cannot be told from a report: both hold an old read lock. The first version therefore merged under the write lock beside
+either, which gave any idle read transaction the old waits. Staging the same unused pages in commits of 1 MiB removes that. It relies on SQLite
+accepting a WAL page count above that of page 1, as the raised count after a kill does.
+
+## Bytes in flight
+
+A bounded queue for each merge was not enough: with 18 merges on one disk, other offices' commits took seconds. In a model of 14 processes that each read
+and write 100 MB, two runs each:
+
+| In flight for each, each way | Total time | A 4 kB append and sync: median; longest |
+|---|---|---|
+| 4 MiB | 1.42, 1.36 s | 54–123 ms; 189–219 ms |
+| 1 MiB | 1.64, 1.31 s | 34–40 ms; 61–75 ms |
+| 256 KiB | 1.80, 1.56 s | 12–15 ms; 19–25 ms |
+
+A single merge on the slow disk needs 4 MiB, so the machine's merges divide that. The first guess, that flushes wait for the host's cache, was wrong: with
+writes alone no sync took over 57 ms, and an `fdatasync` for each batch changed little.
+
+## Not done
+
+- **A checkpoint in runs of pages.** A merge leaves under 1 MB in the WAL, and live deliveries write no runs.
+- **Publishing before the sync.** It would shorten the lock by one sync, but a reader could see a position that a power loss takes back.
+- **`O_DIRECT`.** The new leaves replace the old ones in the page cache, and live deliveries read them next.
+
+## What the tests found
+
+250 new seeds of the differential test failed five times, all from two bugs of the previous release and none from the rebase, which was suspected first. The
+sorter took different index entries for equal after a short `RTRIM` or `NOCASE` text. And `IS DISTINCT FROM TRUE` tests a truth value in SQLite, so 12 counted
+as a local column's default and was not saved.

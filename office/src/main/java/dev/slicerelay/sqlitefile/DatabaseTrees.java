@@ -1,0 +1,76 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Walks every b-tree of a database. That checks that a damaged page number cannot make a merge overwrite a page of another b-tree,
+ * and shows which pages are read together.
+ */
+public final class DatabaseTrees {
+    private static final int ROOT_PAGE_FIELD = 3;
+
+    /** A b-tree is large if it has at least this fraction of the pages, which bounds the memory of their lists. */
+    private static final int LARGE_TREE_DIVISOR = 128;
+
+    private final PageStore pages;
+    private final TreeWalker walker;
+    private final RecordReader schemaRow = new RecordReader();
+    private final Map<Integer, BitSet> largeTrees = new HashMap<>();
+
+    /** Walks the b-trees. */
+    DatabaseTrees(PageStore pages) throws IOException {
+        this.pages = pages;
+        walker = new TreeWalker(pages, true);
+        TreePage page = new TreePage(new PayloadStore(pages, KeyOrder.ROWID), new CellComparator(KeyOrder.ROWID));
+        walkSchemaPage(page, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0);
+    }
+
+    /** Returns the pages of each large b-tree by its root. */
+    public static Map<Integer, BitSet> listLargeTrees(PageSource source) throws IOException {
+        return new DatabaseTrees(new PageStore(source)).largeTrees;
+    }
+
+    /** Returns the pages of each large b-tree by its root. The caller must not modify them. */
+    Map<Integer, BitSet> getLargeTrees() {
+        return largeTrees;
+    }
+
+    /** Returns the pages of each large b-tree, and as one more group all other used pages, such as overflow pages. */
+    List<BitSet> listGroups() {
+        BitSet otherPages = new BitSet();
+        otherPages.set(1, pages.pageCount + 1);
+        otherPages.andNot(pages.freePages);
+        largeTrees.values().forEach(otherPages::andNot);
+        List<BitSet> groups = new ArrayList<>(largeTrees.values());
+        groups.add(otherPages);
+        return groups;
+    }
+
+    private void walkSchemaPage(TreePage page, int pageNumber, int depth) throws IOException {
+        walker.addReference(pageNumber, depth);
+        page.loadPage(pageNumber, depth == 0);
+        if (!page.isLeaf) {
+            for (int child : Arrays.copyOf(page.children, page.count + 1)) {
+                walkSchemaPage(page, child, depth + 1);
+            }
+            return;
+        }
+        for (int index = 0; index < page.count; index++) {
+            page.wrapKey(index, schemaRow, ROOT_PAGE_FIELD + 1);
+            // Views, triggers and virtual tables have no b-tree.
+            if (schemaRow.isInteger(ROOT_PAGE_FIELD) && schemaRow.getInteger(ROOT_PAGE_FIELD) != 0) {
+                int root = Math.clamp(schemaRow.getInteger(ROOT_PAGE_FIELD), 0, Integer.MAX_VALUE);
+                BitSet treePages = walker.walkTree(root);
+                if (treePages.cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) {
+                    largeTrees.put(root, treePages);
+                }
+            }
+        }
+    }
+}
