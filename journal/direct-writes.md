@@ -7,7 +7,26 @@ All figures are from that office, with a writer that commits every 5 ms where on
 Bytes are counted in system calls or at the block device. The slow disk is ext4 on a loop device, whose FUSE file serves one request at a time at
 50 MB/s, with 5 ms for each request that does not continue the last. Its read-ahead is 128 KiB, the office has one core, and the file is evicted first.
 
-RESULTS
+## What each change gained
+
+On the slow disk, without a writer unless one is named. Each cell has two moves, or one for the previous release. The bytes alone need 5.5 s.
+
+| Version | Gain, s | Loss, s | Gain: MB read; written |
+|---|---|---|---|
+| Previous release, with a writer, until its commit | 17.6 | 16.7 | 581; 636 with the checkpoint |
+| Direct writes, arrival order and read-ahead by file region, with a writer | 11.3, 10.5 | 10.2, 10.7 | 130; 164 |
+| Without the writer, and with pages of 1 KiB | 8.6, 9.6 | 9.1, 9.3 | 134; 162 |
+| Read-ahead by b-tree, batches of 4 MiB, and a prefetch while the delivery arrives | 7.9, 10.8 | 9.0, 9.0 | 119; 162 |
+| Rewriting isolated unchanged leaves, and separate buffers for interior pages | 7.6, 7.6 | 7.4, 7.3 | 118; 162 |
+
+The fourth row barely helped, and a trace of the device showed why. One leaf in 250 had no change and stayed where it was. That cut the freed pages into
+runs of 250 KiB, and the next merge needed 1,400 reads and 275 seeks for its writes.
+
+The longest wait for the write lock on that disk fell from 16.8 s to 0.08 s. A whole local commit still took up to 0.5 s there, behind the merge's requests.
+On the fast disk the wait fell from 1.0–1.9 s to at most 0.08 s, also with a writer that updates a local column of a merged table.
+
+Live deliveries without read-ahead read 4 kB for each miss. On a partly cached file with 8 MiB of read-ahead, 1,200 rows read 1,110, 709 and 389 kB
+instead of 1,884, 1,245 and 561.
 
 ## Keeping checkpoints away from the file
 

@@ -91,6 +91,26 @@ public final class ConcurrentChanges {
         differences.forEach((root, difference) -> previousTreePages.put(root, difference.allNextPages()));
     }
 
+    /** Returns false if no overflow page of any b-tree can have been overwritten without its leaf. */
+    public boolean mayHaveOverwrittenRecords() throws IOException {
+        BitSet keptPages = writtenPages.get(0, Math.min(previous.pageCount, next.pageCount) + 1);
+        keptPages.andNot(previous.freePages);
+        keptPages.andNot(next.freePages);
+        byte[] page = new byte[next.pageSize];
+        for (int number = keptPages.nextSetBit(0); number >= 0; number = keptPages.nextSetBit(number + 1)) {
+            next.readPage(number, page);
+            // The link of an overflow page stays. As a number, the start of a b-tree page is at least 2 << 24.
+            int link = Encoding.readInt(page, 0);
+            if (link <= next.pageCount) {
+                previous.readPage(number, page);
+                if (Encoding.readInt(page, 0) == link) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Makes {@link #compareTree} examine the record that {@code cursor}, from {@link #openNextCursor}, has found last. */
     public void includeRecord(int rootPageNumber, TreeCursor cursor) {
         if (!writtenPages.get(cursor.getPageNumber())) {

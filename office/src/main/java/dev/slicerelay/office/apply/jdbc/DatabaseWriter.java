@@ -271,20 +271,25 @@ final class DatabaseWriter implements AutoCloseable {
                 chunks,
                 keys);
         try {
-            childIndexer.createIndexes(work, storedSchema, expectedRowCount);
             switch (executor.updatesKeys(work)
                     ? ApplyStrategy.Isolating.SAVEPOINTS
                     : selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
-                case ApplyStrategy.Sql strategy -> runWork(work, strategy);
+                case ApplyStrategy.Sql strategy -> runDelivery(work, strategy, expectedRowCount);
                 case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
                     if (overwritesRows || !tryMergeWithDigitsColumns(work, expectedRowCount)) {
-                        runWork(work, fallback);
+                        runDelivery(work, fallback, expectedRowCount);
                     }
                 }
             }
         } finally {
             dropChildIndexes();
         }
+    }
+
+    /** A page merge needs no child index, whose creation would block local writers. */
+    private void runDelivery(TransactionWork work, ApplyStrategy.Sql strategy, long rowCount) throws SQLException {
+        childIndexer.createIndexes(work, storedSchema, rowCount);
+        runWork(work, strategy);
     }
 
     private void dropChildIndexes() {

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
@@ -52,6 +54,25 @@ final class ConcurrentReferences {
                 }
             }
         });
+    }
+
+    /**
+     * Returns the rowids of the rows that they have added to or changed in {@code table}, as a JSON array, or null if only a scan
+     * finds those rows.
+     */
+    @Nullable
+    String listChangedRowids(TableLayout table) throws IOException {
+        int rootPage = catalog.getRootPage(table.tree());
+        if (changes.mayHaveOverwrittenRecords() || (!table.tree().isKeyedByRowid() && changes.isTreeChanged(rootPage))) {
+            return null;
+        }
+        StringJoiner rowids = new StringJoiner(",", "[", "]");
+        changes.compareTree(rootPage, table.tree().order(), (rowid, _, row) -> {
+            if (row != null) {
+                rowids.add(Long.toString(rowid));
+            }
+        });
+        return rowids.toString();
     }
 
     /** A referenced local value may have moved, with its children unchanged, to a row that the merge removes. */

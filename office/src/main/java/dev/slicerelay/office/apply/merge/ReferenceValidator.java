@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Optional;
+import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
@@ -139,7 +141,7 @@ final class ReferenceValidator {
         for (Check check : removalChecks) {
             concurrent.requireNoAddedParents(check.key());
             if (check.key().childTree() == null) {
-                scanChildren(check, new TreeProbe(editor, catalog, requireParentTree(check)));
+                scanChangedChildren(check, new TreeProbe(editor, catalog, requireParentTree(check)), concurrent);
             } else {
                 concurrent.validateAddedChildren(check.key(), editor);
             }
@@ -195,7 +197,7 @@ final class ReferenceValidator {
             requireNoAction(check.key().reference(), uniqueFields);
             TreeLayout childTree = check.key().childTree();
             if (childTree == null) {
-                scanChildren(check, parents);
+                scanChildren(check, parents, "");
             } else {
                 children[keys.size()] = new TreeProbe(editor, catalog, childTree);
                 keys.add(check.key());
@@ -223,8 +225,26 @@ final class ReferenceValidator {
         }
     }
 
-    /** SQL sees the rows from before the merge. It returns the referenced values, each of which must still exist. */
-    private void scanChildren(Check check, TreeProbe parents) throws IOException, SQLException {
+    private void scanChangedChildren(Check check, TreeProbe parents, ConcurrentReferences concurrent)
+            throws IOException, SQLException {
+        TableLayout child = catalog.getLayout(check.key().reference().child());
+        String rowids = concurrent.listChangedRowids(child);
+        if ("[]".equals(rowids)) {
+            return;
+        }
+        Optional<String> rowidName = new SqliteTableDefinition(child.local().definition()).findRowidName();
+        if (rowids == null || rowidName.isEmpty()) {
+            scanChildren(check, parents, "");
+        } else {
+            scanChildren(check, parents, " WHERE " + rowidName.get() + " IN (SELECT value FROM json_each(?))", rowids);
+        }
+    }
+
+    /**
+     * SQL sees the rows from before the merge. It returns the values that the children with {@code filter} reference, each of which
+     * must still exist. They are sorted, so that the look-ups read each page once.
+     */
+    private void scanChildren(Check check, TreeProbe parents, String filter, Object... parameters) throws IOException, SQLException {
         KeyReference reference = check.key().reference();
         List<Integer> declaredFields = catalog.getLayout(reference.parent()).findFields(reference.parentColumns());
         List<Integer> fields = requireParentTree(check).getUniqueFields();
@@ -235,12 +255,14 @@ final class ReferenceValidator {
                         ", ",
                         field -> "p."
                                 + SqlText.quoteName(reference.parentColumns().get(declaredFields.indexOf(field))))
-                + " FROM (SELECT DISTINCT "
+                + " FROM (SELECT "
                 + SqlText.joinRange(
                         fields.size(),
                         ", ",
                         index -> formatDistinctValue(reference.childColumns().get(index), index))
-                + " FROM " + reference.child().toSql() + ") c CROSS JOIN "
+                + " FROM " + reference.child().toSql() + filter + " GROUP BY "
+                + SqlText.joinRange(2 * fields.size(), ", ", index -> String.valueOf(index + 1))
+                + ") c CROSS JOIN "
                 + reference.parent().toSql() + " p ON "
                 + SqlText.joinRange(
                         fields.size(),
@@ -249,7 +271,7 @@ final class ReferenceValidator {
                                 + SqlText.quoteName(reference.parentColumns().get(index)) + " = +c.value" + index);
         RecordWriter writer = new RecordWriter();
         RecordReader reader = new RecordReader();
-        try (ResultSet result = session.prepareStatement(sql).executeQuery()) {
+        try (ResultSet result = session.bindParameters(sql, parameters).executeQuery()) {
             while (result.next()) {
                 writer.startRecord();
                 for (int column = 1; column <= fields.size(); column++) {

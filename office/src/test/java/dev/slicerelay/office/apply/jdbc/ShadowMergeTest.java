@@ -318,6 +318,42 @@ class ShadowMergeTest {
         assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
     }
 
+    /** The reference is on an overflow page, and keeps its size. */
+    @Test
+    void retainsARowToWhichALargeLocalChildIsMovedDuringItsRemoval() throws SQLException {
+        loadProducts(
+                "x",
+                "CREATE TABLE photo (image BLOB, product_id INTEGER REFERENCES product (id))",
+                "INSERT INTO photo VALUES (zeroblob(9000), 12)");
+
+        deliverBeside(List.of("-product|10"), "UPDATE photo SET product_id = 10");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|10");
+    }
+
+    @Test
+    void retainsARowThatGetsAChildInATableWithoutRowidDuringItsRemoval() throws SQLException {
+        loadProducts("x", "CREATE TABLE tag (name PRIMARY KEY, product_id REFERENCES product (id)) WITHOUT ROWID");
+
+        deliverBeside(List.of("-product|10"), "INSERT INTO tag VALUES ('new', '10')");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|10");
+    }
+
+    /** CREATE INDEX would hold the write lock while it reads the whole table. */
+    @Test
+    void createsNoIndexOnALargeLocalChild() throws SQLException {
+        loadProducts("x", "INSERT INTO sale SELECT a.id, NULL FROM product a, product b WHERE a.id < 20");
+        office.deliverChanges(listProducts('+', 1, "y"));
+        List<String> schemaVersion = office.queryRows("PRAGMA schema_version");
+        office.setExpectedRowCount(ROW_COUNT);
+
+        int attemptCount = deliverBeside(listProducts('-', 1, ""), "INSERT INTO sale VALUES (30, NULL)");
+
+        assertThat(attemptCount).isOne();
+        assertThat(office.queryRows("PRAGMA schema_version")).isEqualTo(schemaVersion);
+    }
+
     @Test
     void acceptsNewChildrenOfRemainingRowsAndNewOrphans() throws SQLException {
         loadProducts("x", "CREATE INDEX by_product ON sale (product_id)");
