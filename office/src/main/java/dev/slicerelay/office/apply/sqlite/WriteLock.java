@@ -28,6 +28,9 @@ final class WriteLock {
     /** SQLite's busy handler polls every 100 ms, so a waiting application would miss a shorter pause after a long transaction. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
+    /** With a longer one, SQLite polls ever more rarely, and misses the short gaps between a busy application's transactions. */
+    private static final int POLL_TIMEOUT_MILLIS = 3;
+
     private static final int LISTENER_INTERVAL_MILLIS = 500;
     private static final String LOCKED_MESSAGE = "database is locked by the checkpoint of another process";
 
@@ -71,19 +74,24 @@ final class WriteLock {
 
     private void acquireLock() throws SQLException {
         DB database = ((SQLiteConnection) session.getConnection()).getDatabase();
-        database.busy_timeout(LISTENER_INTERVAL_MILLIS);
+        database.busy_timeout(POLL_TIMEOUT_MILLIS);
+        long startNanos = System.nanoTime();
         try {
-            for (int waitedMillis = LISTENER_INTERVAL_MILLIS; ; waitedMillis += LISTENER_INTERVAL_MILLIS) {
+            for (long listenerMillis = LISTENER_INTERVAL_MILLIS; ; ) {
                 try {
                     session.executeUpdate("BEGIN IMMEDIATE");
                     return;
                 } catch (SQLException e) {
+                    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
                     if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code
                             || waitedMillis >= SqliteSessions.BUSY_TIMEOUT_MILLIS) {
                         throw e;
                     }
+                    if (waitedMillis >= listenerMillis) {
+                        listenerMillis = waitedMillis + LISTENER_INTERVAL_MILLIS;
+                        waitListener.run();
+                    }
                 }
-                waitListener.run();
             }
         } finally {
             database.busy_timeout(SqliteSessions.BUSY_TIMEOUT_MILLIS);

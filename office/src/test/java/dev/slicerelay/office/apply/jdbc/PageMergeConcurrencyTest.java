@@ -82,6 +82,30 @@ class PageMergeConcurrencyTest {
         }
     }
 
+    @Test
+    void commitsBesideAWriterThatNeverPauses() throws Exception {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                SqlSession session = SqliteSessions.openSession(file.toString(), WAIT_FOR_LOCKS)) {
+            Future<Integer> saleCount = executor.submit(() -> {
+                int count = 0;
+                for (; !stopped; count++) {
+                    session.executeUpdate("INSERT INTO sale (receipt) VALUES (randomblob(300))");
+                }
+                return count;
+            });
+            try {
+                for (int count = 0; count < 5; count++) {
+                    assertThat(NumberedDeliveries.deliverNext(office)).isTrue();
+                }
+            } finally {
+                stopped = true;
+            }
+            String expectedCount = saleCount.get().toString();
+            assertThat(office.queryRows("SELECT count(*) FROM sale")).containsExactly(expectedCount);
+            assertThat(office.queryRows(CHECK)).containsExactly("ok");
+        }
+    }
+
     private void runBesideMerges(Application application, String backupCommand) throws Exception {
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Future<Integer> saleCount = executor.submit(() -> useDatabase(application, backupCommand));
