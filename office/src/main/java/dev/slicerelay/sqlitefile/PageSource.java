@@ -1,8 +1,8 @@
 package dev.slicerelay.sqlitefile;
 
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import java.io.IOException;
 
 /** The pages of one version of a database. Page numbers start at 1. Not thread-safe. */
 public interface PageSource {

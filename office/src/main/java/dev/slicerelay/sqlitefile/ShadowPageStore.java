@@ -81,7 +81,10 @@ final class ShadowPageStore extends PageStore {
             heldPages.put(pageNumber, Arrays.copyOf(content, pageSize));
         } else {
             byte type = content[0];
-            file.writePage(pageNumber, content, type == TreePage.getPageType(true, false) || type == TreePage.getPageType(false, false));
+            file.writePage(
+                    pageNumber,
+                    content,
+                    type == TreePage.getPageType(true, false) || type == TreePage.getPageType(false, false));
         }
     }
 

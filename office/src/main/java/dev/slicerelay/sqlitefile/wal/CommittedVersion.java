@@ -1,20 +1,16 @@
 package dev.slicerelay.sqlitefile.wal;
 
-import java.util.BitSet;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.sqlitefile.PageSource;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The pages of a database as of one commit in its WAL. The caller must keep the WAL from restarting, and checkpoints from copying a
  * later commit: by the write lock, or by a {@link CheckpointExclusion}.
  */
-public final class CommittedVersion implements PageSource, Closeable {
+public final class CommittedVersion implements PageSource {
     private static final int CHANGE_COUNTER_OFFSET = 24;
     private static final int PAGE_COUNT_OFFSET = 28;
     private static final int VALID_FOR_OFFSET = 92;
@@ -25,7 +21,7 @@ public final class CommittedVersion implements PageSource, Closeable {
     private final int pageSize;
     private final ReadAheadFile database;
     private final ReadAheadFile wal;
-    private final FrameTable frames;
+    private final FrameIndex frames;
     private int pageCount;
 
     /** The WAL must have a committed frame. */
@@ -38,15 +34,8 @@ public final class CommittedVersion implements PageSource, Closeable {
         pageCount = header.getPageCount();
         database = new ReadAheadFile(databaseFile, pageSize, PrefetchingFile.MAX_READ_BYTES);
         wal = new ReadAheadFile(new ReadAheadFile.CachedFile(files.wal()), pageSize, PrefetchingFile.MAX_READ_BYTES);
-        frames = new FrameTable(requireNonNull(files.walPath().getParent()));
-        try {
-            WalIndexReader.readFrames(
-                    files.walIndex(), header.getCheckpointedFrameCount(), header.getFrameCount(), frames::putFrame);
-            readPageCount();
-        } catch (IOException e) {
-            frames.close();
-            throw e;
-        }
+        frames = new FrameIndex(files.walIndex(), header.getCheckpointedFrameCount(), header.getFrameCount());
+        readPageCount();
     }
 
     /** The wal-index has a greater count than page 1 while a {@link ShadowWriter} has appended pages, and after it was killed. */
@@ -101,10 +90,5 @@ public final class CommittedVersion implements PageSource, Closeable {
     /** Returns the pages that this version's commits have written after {@code frame}, except in {@code skippedFrames}. */
     public BitSet listWrittenPages(int frame, BitSet skippedFrames) throws IOException {
         return WalIndexReader.listPages(files.walIndex(), frame, header.getFrameCount(), skippedFrames);
-    }
-
-    @Override
-    public void close() throws IOException {
-        frames.close();
     }
 }

@@ -1,14 +1,12 @@
 package dev.slicerelay.sqlitefile.wal;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.sqlitefile.ShadowEditor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Queue;
+import java.util.List;
 
 /**
  * Writes pages straight into unused parts of the database file, in runs. One batch of runs goes to the disk while the merge computes

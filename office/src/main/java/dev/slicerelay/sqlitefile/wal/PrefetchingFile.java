@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 
 /**
@@ -98,7 +97,8 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
             requestMissingPages(pages, region * regionLength + 1, regionEnd);
         }
         if (readCounts[region] == DENSE_READ_COUNT) {
-            int batchLength = (int) Math.min((long) ++denseRegionCounts[group] * regionLength, budget.getByteCount() / pageSize);
+            int batchLength =
+                    (int) Math.min((long) ++denseRegionCounts[group] * regionLength, budget.getByteCount() / pageSize);
             int lastNeededPage = skipPages(pages, regionEnd, Math.max(regionLength, batchLength / 4)) - 1;
             if (lastNeededPage >= regionEnd && !requestedPages.get(lastNeededPage)) {
                 requestMissingPages(pages, regionEnd, skipPages(pages, regionEnd, batchLength));
@@ -109,7 +109,9 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
     /** Returns the page after the first {@code count} of {@code pages} from {@code start} on, or after the last one. */
     private static int skipPages(BitSet pages, int start, int count) {
         int end = start;
-        for (int remaining = count, next = pages.nextSetBit(end); remaining > 0 && next >= 0; next = pages.nextSetBit(end)) {
+        for (int remaining = count, next = pages.nextSetBit(end);
+                remaining > 0 && next >= 0;
+                next = pages.nextSetBit(end)) {
             end = (int) Math.min(pages.nextClearBit(next), (long) next + remaining);
             remaining -= end - next;
         }
@@ -140,7 +142,9 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
                 end = Math.min(pages.nextClearBit(next), limit);
             }
             file.adviseRange(
-                    (firstPageNumber + start - 1L) * pageBytes, (long) (end - start) * pageBytes, NativeFile.Advice.WILL_NEED);
+                    (firstPageNumber + start - 1L) * pageBytes,
+                    (long) (end - start) * pageBytes,
+                    NativeFile.Advice.WILL_NEED);
             start = next;
         }
     }

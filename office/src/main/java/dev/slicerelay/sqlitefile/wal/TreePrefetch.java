@@ -1,6 +1,5 @@
 package dev.slicerelay.sqlitefile.wal;
 
-import java.util.concurrent.CompletableFuture;
 import dev.slicerelay.sqlitefile.DatabaseTrees;
 import dev.slicerelay.sqlitefile.PageSource;
 import java.io.IOException;
@@ -9,7 +8,7 @@ import java.io.RandomAccessFile;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +44,7 @@ public final class TreePrefetch {
     /** Reads up to about {@code maxByteCount} of the b-trees at {@code rootPageNumbers}, in that order. */
     public void startPrefetch(List<Integer> rootPageNumbers, long maxByteCount) {
         Thread.ofPlatform().daemon().name("tree-prefetch").start(() -> {
-            try (wal;
-                    version) {
+            try (wal) {
                 readTrees(rootPageNumbers, maxByteCount);
             } catch (IOException e) {
                 LOG.debug("A prefetch has ended early", e);

@@ -1,7 +1,5 @@
 package dev.slicerelay.sqlitefile.wal;
 
-import java.util.BitSet;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.sqlitefile.PageTransaction;
@@ -9,6 +7,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,21 +58,16 @@ public final class WalTransaction implements PageTransaction, Closeable {
         lockBytePage = getLockBytePage(pageSize);
         frames = new FrameTable(requireNonNull(files.walPath().getParent()));
         initialFirstPage = new byte[pageSize];
-        try {
-            base.readPage(1, initialFirstPage);
-            index = new WalIndexWriter(files.walIndex(), header);
-            log = new FrameWriter(files, header);
-        } catch (IOException e) {
-            base.close();
-            throw e;
-        }
+        base.readPage(1, initialFirstPage);
+        index = new WalIndexWriter(files.walIndex(), header);
+        log = new FrameWriter(files, header);
     }
 
     static int getLockBytePage(int pageSize) {
         return LOCK_BYTE_OFFSET / pageSize + 1;
     }
 
-    /** Returns the version that this transaction follows. It is closed with the transaction. */
+    /** Returns the version that this transaction follows. */
     public CommittedVersion getBase() {
         return base;
     }
@@ -204,8 +199,7 @@ public final class WalTransaction implements PageTransaction, Closeable {
      */
     @Override
     public void close() throws IOException {
-        try (base;
-                frames;
+        try (frames;
                 log) {
             if (state == State.OPEN) {
                 state = State.UNUSABLE;

@@ -1,8 +1,8 @@
 package dev.slicerelay.office.apply.dialect;
 
-import java.util.List;
 import dev.slicerelay.model.Table;
 import java.sql.SQLException;
+import java.util.List;
 
 /** One office database, which can be connected to repeatedly. Thread-safe. */
 public interface Backend extends AutoCloseable {

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
@@ -10,6 +8,8 @@ import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.RecordReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** Examines what other connections have committed at the two ends of foreign keys that a merge has already validated. */
 final class ConcurrentReferences {
@@ -63,7 +63,8 @@ final class ConcurrentReferences {
     @Nullable
     String listChangedRowids(TableLayout table) throws IOException {
         int rootPage = catalog.getRootPage(table.tree());
-        if (changes.mayHaveOverwrittenRecords() || (!table.tree().isKeyedByRowid() && changes.isTreeChanged(rootPage))) {
+        if (changes.mayHaveOverwrittenRecords()
+                || (!table.tree().isKeyedByRowid() && changes.isTreeChanged(rootPage))) {
             return null;
         }
         StringJoiner rowids = new StringJoiner(",", "[", "]");

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Optional;
-import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
@@ -10,6 +8,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
+import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
 import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -244,7 +244,8 @@ final class ReferenceValidator {
      * SQL sees the rows from before the merge. It returns the values that the children with {@code filter} reference, each of which
      * must still exist. They are sorted, so that the look-ups read each page once.
      */
-    private void scanChildren(Check check, TreeProbe parents, String filter, Object... parameters) throws IOException, SQLException {
+    private void scanChildren(Check check, TreeProbe parents, String filter, Object... parameters)
+            throws IOException, SQLException {
         KeyReference reference = check.key().reference();
         List<Integer> declaredFields = catalog.getLayout(reference.parent()).findFields(reference.parentColumns());
         List<Integer> fields = requireParentTree(check).getUniqueFields();

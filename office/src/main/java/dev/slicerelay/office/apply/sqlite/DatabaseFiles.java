@@ -1,16 +1,15 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import dev.slicerelay.office.apply.DiskShare;
-import dev.slicerelay.sqlitefile.wal.TreePrefetch;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.office.apply.DiskShare;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.DirectFile;
 import dev.slicerelay.sqlitefile.wal.NativeFile;
 import dev.slicerelay.sqlitefile.wal.PrefetchingFile;
+import dev.slicerelay.sqlitefile.wal.TreePrefetch;
 import dev.slicerelay.sqlitefile.wal.WalFiles;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -20,6 +19,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

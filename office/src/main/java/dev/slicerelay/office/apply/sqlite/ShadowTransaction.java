@@ -173,13 +173,11 @@ public final class ShadowTransaction implements AutoCloseable {
     }
 
     private void rebaseEditor(CommittedVersion next, Rebaser rebaser) throws IOException, SQLException {
-        try (CommittedVersion previous = requireNonNull(base)) {
-            base = next;
-            BitSet writtenPages = next.listWrittenPages(
-                    previous.getFrameCount(), requireNonNull(pages).getOwnFrames());
-            if (!writtenPages.isEmpty() || commit == null) {
-                rebaser.rebaseChanges(requireNonNull(editor).compareVersion(next, writtenPages));
-            }
+        BitSet writtenPages = next.listWrittenPages(
+                requireNonNull(base).getFrameCount(), requireNonNull(pages).getOwnFrames());
+        base = next;
+        if (!writtenPages.isEmpty()) {
+            rebaser.rebaseChanges(requireNonNull(editor).compareVersion(next, writtenPages));
         }
         requireValid();
     }
@@ -222,7 +220,6 @@ public final class ShadowTransaction implements AutoCloseable {
     private void closeFiles() {
         log.files().endMerge();
         try (CheckpointExclusion _ = exclusion;
-                CommittedVersion _ = base;
                 ShadowWriter writer = pages) {
             pages = null;
             if (writer != null && !isCommitAttempted) {

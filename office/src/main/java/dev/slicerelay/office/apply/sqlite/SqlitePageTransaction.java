@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import java.util.BitSet;
-import java.util.List;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.PageTransaction;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
@@ -9,6 +7,8 @@ import dev.slicerelay.sqlitefile.wal.WalPosition;
 import dev.slicerelay.sqlitefile.wal.WalTransaction;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -164,10 +164,11 @@ class ShadowMergeTest {
         loadProducts("x");
         long[] sizes = {Files.size(file), 0};
 
-        assertThatThrownBy(() -> office.deliverChunks(office.encodeChanges(listProducts('+', 1, "y".repeat(1500))), () -> {
-                    sizes[1] = file.toFile().length();
-                    throw new IllegalStateException("the merge fails");
-                }))
+        assertThatThrownBy(() ->
+                        office.deliverChunks(office.encodeChanges(listProducts('+', 1, "y".repeat(1500))), () -> {
+                            sizes[1] = file.toFile().length();
+                            throw new IllegalStateException("the merge fails");
+                        }))
                 .hasMessageContaining("the merge fails");
 
         assertThat(Files.size(file)).isEqualTo(sizes[0]).isLessThan(sizes[1]);
