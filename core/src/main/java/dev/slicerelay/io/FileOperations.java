@@ -1,5 +1,6 @@
 package dev.slicerelay.io;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +43,14 @@ public final class FileOperations {
                 ? Files.createDirectories(
                         directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")))
                 : Files.createDirectories(directory);
+    }
+
+    /** Creates {@code file}, which must not exist, for writing. On POSIX systems only its owner can read it. */
+    public static FileChannel createPrivateFile(Path file) throws IOException {
+        Set<StandardOpenOption> options = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        return isPosix(file)
+                ? FileChannel.open(file, options, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
+                : FileChannel.open(file, options);
     }
 
     private static boolean isPosix(Path path) {

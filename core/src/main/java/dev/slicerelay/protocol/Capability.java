@@ -16,4 +16,7 @@ public enum Capability {
 
     /** The office echoes {@link Message.Ping}. */
     PING,
+
+    /** The office keeps the chunks before a {@link Message.TransferProgress}, and offers them in its next Hello. */
+    TRANSFER_PROGRESS,
 }

@@ -68,7 +68,7 @@ final class ConnectionFormats {
         if (output.getVersion() == Version4Adapter.VERSION) {
             Version4Adapter.writeOffice(output);
         } else {
-            output.writeRecord(hello.peer(), ConnectionFormats::writePeer);
+            output.writeRecord(hello.peer(), ConnectionFormats::writePeer).writeTagged(1, hello.progress(), DeliveryFormats::writeProgress);
         }
     }
 
@@ -86,7 +86,8 @@ final class ConnectionFormats {
                 input.readLong(),
                 input.getVersion() == Version4Adapter.VERSION
                         ? Version4Adapter.readOffice(input)
-                        : input.readRecord(ConnectionFormats::readPeer));
+                        : input.readRecord(ConnectionFormats::readPeer),
+                input.readTagged(1, DeliveryFormats::readProgress).orElse(null));
     }
 
     private static void writeWelcome(Welcome welcome, FieldWriter output) {

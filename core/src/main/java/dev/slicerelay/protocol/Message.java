@@ -35,6 +35,7 @@ public sealed interface Message {
      * @param acceptedMicros the {@link Welcome#acceptedMicros} of the history that the office's position belongs to, or
      *     {@link #UNKNOWN_ACCEPTANCE}
      * @param relayId the {@link Welcome#relayId} of the only relay that may accept the session, or {@link #ANY_RELAY}
+     * @param progress what the office has spooled of a delivery from its position, which any relay may continue
      */
     record Hello(
             String officeId,
@@ -47,7 +48,8 @@ public sealed interface Message {
             Availability availability,
             long acceptedMicros,
             long relayId,
-            Peer peer)
+            Peer peer,
+            @Nullable TransferProgress progress)
             implements Message {
         public static final long ANY_RELAY = 0;
 
@@ -81,7 +83,7 @@ public sealed interface Message {
                     Availability.AVAILABLE,
                     UNKNOWN_ACCEPTANCE,
                     ANY_RELAY,
-                    Peer.LOCAL);
+                    Peer.LOCAL, null);
         }
 
         /** Creates the message of an office whose position and counts are unknown. */
@@ -98,7 +100,7 @@ public sealed interface Message {
                     availability,
                     UNKNOWN_ACCEPTANCE,
                     ANY_RELAY,
-                    peer);
+                    peer, null);
         }
     }
 
@@ -210,6 +212,15 @@ public sealed interface Message {
      * @param digest the {@link Token#computeDigest} of those bytes
      */
     record ChunkPrefix(int frameLength, int byteCount, String digest) implements Message {}
+
+    /**
+     * Follows a chunk on a slow link, if the office has {@link Capability#TRANSFER_PROGRESS}. It states that the chunks so far have every
+     * insert and update in {@code range} of the delivery from {@code from} to {@code target}.
+     */
+    record TransferProgress(Position from, Position target, long schemaHash, KeyRange range) implements Message {}
+
+    /** Precedes a {@link Begin} whose chunks follow the spooled rows in the range of {@link Hello#progress}. */
+    record ProgressContinuation() implements Message {}
 
     /** Replaces the bytes of a chunk's frame that {@link ChunkPrefix} describes. The rest of that frame follows it. */
     record ChunkContinuation() implements Message {}

@@ -38,6 +38,7 @@ final class DeliveryReceiver {
 
     private final OfficeDatabase database;
     private final Spool spool;
+    private final SpoolProgress progress;
     private final OfficeSession.Environment environment;
 
     private @Nullable Transfer transfer;
@@ -49,11 +50,12 @@ final class DeliveryReceiver {
     private boolean hasPartialChunk;
 
     private boolean hasCommittedOnConnection;
+    private boolean expectsContinuation;
     private @Nullable DeliveredKeys keys;
     private Instant receiveTime = Instant.EPOCH;
 
-    /** The delivery in the spool. An {@code id} of 0 cannot resume. */
-    private record Transfer(long id, Position from, Schema schema, Instant beginTime) {}
+    /** The delivery in the spool. An {@code id} of 0 cannot resume. Its own chunks follow {@code inheritedChunkCount} of an earlier one. */
+    private record Transfer(long id, Position from, Schema schema, Instant beginTime, int inheritedChunkCount) {}
 
     /** The part of a transfer that arrives on the current connection, after {@code startRowCount} spooled rows. */
     private record Reception(
@@ -68,6 +70,7 @@ final class DeliveryReceiver {
     DeliveryReceiver(OfficeDatabase database, Spool spool, OfficeSession.Environment environment) {
         this.database = database;
         this.spool = spool;
+        progress = new SpoolProgress(spool);
         this.environment = environment;
     }
 
@@ -90,7 +93,25 @@ final class DeliveryReceiver {
     }
 
     int getSpooledChunkCount() {
-        return spool.getChunkCount();
+        return transfer == null ? 0 : spool.getChunkCount() - transfer.inheritedChunkCount();
+    }
+
+    /** See {@link SpoolProgress#restoreProgress}. */
+    void restoreProgress(ProgressFile file) {
+        progress.restoreProgress(file);
+    }
+
+    Message.@Nullable TransferProgress findProgress(Position position) {
+        return progress.findProgress(position);
+    }
+
+    void recordProgress(Message.TransferProgress next) {
+        progress.recordProgress(next);
+    }
+
+    /** Makes the next Begin continue the progress that the office has offered. */
+    void expectContinuation() {
+        expectsContinuation = true;
     }
 
     void beginDelivery(Message.Begin begin, Schema schema) {
@@ -98,13 +119,18 @@ final class DeliveryReceiver {
         database.setRepairChunkCount(0);
         clearKeys();
         if (begin.firstChunkIndex() == 0) {
-            spool.clear();
-            spool.checkUsableSpace(begin.expectedRowCount());
+            if (expectsContinuation) {
+                expectsContinuation = false;
+                progress.continueProgress(begin.from(), schema);
+            } else {
+                clearSpool();
+                spool.checkUsableSpace(begin.expectedRowCount());
+            }
             receiveTime = environment.wallClock().instant();
-            transfer = new Transfer(begin.transferId(), begin.from(), schema, receiveTime);
+            transfer = new Transfer(begin.transferId(), begin.from(), schema, receiveTime, spool.getChunkCount());
         } else if (transfer == null
-                || begin.firstChunkIndex() != spool.getChunkCount()
-                || !transfer.equals(new Transfer(begin.transferId(), begin.from(), schema, transfer.beginTime()))) {
+                || begin.firstChunkIndex() != getSpooledChunkCount()
+                || !transfer.equals(new Transfer(begin.transferId(), begin.from(), schema, transfer.beginTime(), transfer.inheritedChunkCount()))) {
             throw new MalformedDataException(
                     "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
         }
@@ -248,6 +274,7 @@ final class DeliveryReceiver {
     /** Ends the reception of a closed connection, and keeps the spool only if its transfer can resume. */
     void suspendTransfer() {
         hasCommittedOnConnection = false;
+        expectsContinuation = false;
         reception = null;
         cancelStreaming();
         if (transfer != null && transfer.id() == 0) {
@@ -255,11 +282,31 @@ final class DeliveryReceiver {
         }
     }
 
+    /** Ends a transfer that its relay will not resume, and keeps what any relay can continue. */
+    void abandonTransfer() {
+        if (progress.hasProgress()) {
+            transfer = null;
+        } else {
+            discardTransfer();
+        }
+    }
+
+    /** Releases the spool, and leaves the saved progress to the next run. */
+    void close() {
+        progress.closeFile();
+        discardTransfer();
+    }
+
+    private void clearSpool() {
+        progress.clearProgress();
+        spool.clear();
+    }
+
     void discardTransfer() {
         cancelStreaming();
         reception = null;
         transfer = null;
-        spool.clear();
+        clearSpool();
         clearKeys();
     }
 

@@ -165,6 +165,7 @@ public final class Office implements AutoCloseable {
         try (database;
                 comparisonExecutor;
                 session) {
+            session.restoreProgress(new ProgressFile(spoolDirectory, tokenFile.getToken(), databaseTarget));
             new ConnectionLoop(relays, tokenFile, rateLimiter, session, stopSignal).run();
         }
     }

@@ -120,6 +120,11 @@ public final class OfficeSession implements AutoCloseable {
         retries = new RetryScheduler(this::retryExceptions, getNowMillis());
     }
 
+    /** Continues the delivery that an earlier run has saved in {@code file}, and saves later ones there. It precedes the first connection. */
+    void restoreProgress(ProgressFile file) {
+        receiver.restoreProgress(file);
+    }
+
     /** Sends Hello on a new connection. See {@link Message.Hello#relayId}. */
     public void onConnected(RelayLink link, String officeId, byte[] secret, long relayId) {
         connection = new AwaitingWelcome(link);
@@ -138,7 +143,7 @@ public final class OfficeSession implements AutoCloseable {
                 Message.Hello.Availability.AVAILABLE,
                 positionAcceptedMicros,
                 relayId,
-                Peer.LOCAL));
+                Peer.LOCAL, receiver.findProgress(report.position())));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
@@ -241,7 +246,7 @@ public final class OfficeSession implements AutoCloseable {
     @Override
     public void close() {
         onDisconnected();
-        receiver.discardTransfer();
+        receiver.close();
     }
 
     private void dispatchMessage(Message message) {
@@ -261,6 +266,8 @@ public final class OfficeSession implements AutoCloseable {
                 receiver.getKeys().addOrigins(origins);
             case Message.DeclaredKey(int table, KeyDeclaration declaration)
             when receiver.isReceiving() -> receiver.getKeys().addDeclaration(table, declaration);
+            case Message.ProgressContinuation _ when connection instanceof Welcomed && !receiver.isReceiving() -> receiver.expectContinuation();
+            case Message.TransferProgress progress when receiver.isReceiving() -> receiver.recordProgress(progress);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk
             when receiver.isReceiving()
@@ -362,7 +369,7 @@ public final class OfficeSession implements AutoCloseable {
             comparisons.closeComparison();
             receiver.cancelStreaming();
             if (!receiver.isReceiving()) {
-                receiver.discardTransfer();
+                receiver.abandonTransfer();
             }
             Welcomed welcomed = requireWelcomed();
             if (retries.isInPass()) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import java.util.function.UnaryOperator;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -147,6 +148,18 @@ public final class Spool implements StoredChunks {
     @Override
     public Chunk readChunk(int index) {
         return file == null ? chunks.get(index) : file.readChunk(index);
+    }
+
+    /** Replaces each of the first {@code keptCount} chunks by the result of {@code mapper}, and discards the others. */
+    void replaceChunks(int keptCount, UnaryOperator<Chunk> mapper) {
+        List<Chunk> previousChunks = List.copyOf(chunks);
+        try (SpoolFile previousFile = file) {
+            file = null;
+            clear();
+            for (int index = 0; index < keptCount; index++) {
+                addChunk(mapper.apply(previousFile == null ? previousChunks.get(index) : previousFile.readChunk(index)));
+            }
+        }
     }
 
     /** Discards the chunks and releases the file. */

@@ -31,12 +31,14 @@ final class DeliveryGate {
 
     /** Returns false during a pause, or if {@code transfer} may have a change that was undone during one. A catch-up would not cancel a delete. */
     boolean admitTransfer(Transfer transfer) {
+        return admitHorizon(transfer.getFirstTarget().horizon())
+                && !policyState.get().isHorizonWithheld(transfer.getTarget().horizon());
+    }
+
+    /** Returns whether the office may apply rows that were planned at {@code horizon}. */
+    boolean admitHorizon(long horizon) {
         PolicyState state = policyState.get();
-        long firstHorizon = transfer.getFirstTarget().horizon();
-        return !isPausedBy(state)
-                && firstHorizon >= state.getResumeHorizon(officeId)
-                && !state.isHorizonWithheld(firstHorizon)
-                && !state.isHorizonWithheld(transfer.getTarget().horizon());
+        return !isPausedBy(state) && horizon >= state.getResumeHorizon(officeId) && !state.isHorizonWithheld(horizon);
     }
 
     /** Returns whether the {@code work} of an earlier session may continue. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import org.jspecify.annotations.Nullable;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAnswer;
 import dev.slicerelay.delivery.DeliveryState.Idle;
 import dev.slicerelay.delivery.DeliveryState.Stopped;
@@ -55,6 +56,9 @@ final class DeliveryLoop {
     /** Whether the ledger can compute a difference from {@code position}. */
     private boolean positionUsable;
 
+    /** What the office has spooled from {@code position}, until the first transfer of this connection begins. */
+    private Message.@Nullable TransferProgress offeredProgress;
+
     private long linkProgressCount;
     private boolean isTimerPending;
     private boolean isAwaitingHorizon;
@@ -83,7 +87,7 @@ final class DeliveryLoop {
     }
 
     /** Starts at the position in the office's Hello, and continues the previous session's work if it still applies. */
-    void start(int officeSlot, boolean isPositionUsable, CompletableFuture<DeliveryWork> inheritedWork) {
+    void start(int officeSlot, boolean isPositionUsable, Message.@Nullable TransferProgress progress, CompletableFuture<DeliveryWork> inheritedWork) {
         Message.Hello hello = office.hello();
         SessionSchema schema = slice.getSchema();
         services.observer()
@@ -91,6 +95,7 @@ final class DeliveryLoop {
                         hello.officeId(), schema.committedHash(), schema.needsMigration() ? null : schema.schema());
         slot = officeSlot;
         positionUsable = isPositionUsable;
+        offeredProgress = progress;
         keySender.setAccepted(!office.hasCapability(Capability.KEY_ORIGINS));
         keySender.sendChanges(link, schema, slice.getLedger().getKeyLog().getComparisons());
         machine.awaitWork(inheritedWork, true, work -> {
@@ -333,6 +338,7 @@ final class DeliveryLoop {
                 .findRecentChanges(start.horizon(), slot, slice.getSchema().firstHorizon(), inlineEntryCount);
         if (changes == null
                 || !changes.isMergeable()
+                || offeredProgress != null
                 || start.horizon() < gate.getResumeHorizon()
                 || (gate.getPause().isExempt(position) && !changes.getEnd().equals(position))) {
             if (changes != null) {
@@ -383,11 +389,34 @@ final class DeliveryLoop {
                 auditor.cancelAudit();
                 reconciliations.beginReconciliation(reconciliation);
             }
-            case DeliveryWork.Sending sending -> beginTransfer(sending.transfer(), 0);
+            case DeliveryWork.Sending sending -> continueOrBeginTransfer(sending.transfer());
         }
     }
 
+    private void continueOrBeginTransfer(Transfer transfer) {
+        Message.TransferProgress progress = offeredProgress;
+        offeredProgress = null;
+        if (progress == null
+                || !transfer.isReproducible()
+                || !progress.from().equals(transfer.getFrom())
+                || progress.schemaHash() != slice.getSchema().hash()
+                || progress.target().horizon() > transfer.getTarget().horizon()
+                || !gate.admitHorizon(progress.target().horizon())) {
+            beginTransfer(transfer, 0);
+            return;
+        }
+        DeliveryWork work = new DeliveryWork.Sending(transfer);
+        machine.awaitWork(
+                work.continueOn(runtime.planningExecutor(), () -> {
+                    transfer.continueProgress(progress);
+                    return work;
+                }),
+                true,
+                this::beginWork);
+    }
+
     private void beginTransfer(Transfer transfer, int spooledChunkCount) {
+        offeredProgress = null;
         if (sender.startsAbsence(transfer) && auditor.isAuditing()) {
             // The office's erasure will close its snapshot. After NewSchema, unlike EndComparison, it requests the
             // audit again.

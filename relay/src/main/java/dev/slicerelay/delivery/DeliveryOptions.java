@@ -11,6 +11,7 @@ import java.time.Duration;
  *     from its recent batches
  * @param silenceTimeout how long an office may send nothing
  * @param auditInterval the least time between two routine audits of an office
+ * @param progressDelay after this long a transfer reports its progress even if its link is not slow
  * @param inlineEntryCount the largest delivery that is planned on the link's own thread
  * @param chunkBytes the uncompressed size at which a chunk ends
  * @param turnBytes what a transfer may encode before the next office has its turn
@@ -23,6 +24,7 @@ public record DeliveryOptions(
         Duration positionInterval,
         Duration silenceTimeout,
         Duration auditInterval,
+        Duration progressDelay,
         int inlineEntryCount,
         int chunkBytes,
         int turnBytes,
@@ -34,6 +36,7 @@ public record DeliveryOptions(
             Duration.ofSeconds(5),
             Duration.ofSeconds(20),
             Duration.ofSeconds(30),
+            Duration.ofMinutes(10),
             4096,
             256 << 10,
             128 << 10,

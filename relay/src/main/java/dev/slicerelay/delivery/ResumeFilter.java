@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import java.util.function.Predicate;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.OmittedRows;
 import dev.slicerelay.ledger.plan.Plan;
@@ -50,9 +51,9 @@ final class ResumeFilter {
                 .sum();
     }
 
-    /** Returns which of {@code entries}, the rows of {@code group} from {@code firstRow} on, to send in chunk {@code chunkIndex}. */
+    /** Returns which of {@code entries}, the rows of {@code group} from {@code firstRow} on, to send in chunk {@code chunkIndex}. The office has those that are not needed. */
     List<RowGroup.Entry> filterEntries(
-            Plan plan, RowGroup group, int firstRow, List<RowGroup.Entry> entries, int chunkIndex) {
+            Plan plan, RowGroup group, int firstRow, List<RowGroup.Entry> entries, Predicate<RowGroup.Entry> isNeeded, int chunkIndex) {
         if (group.operation() == Operation.DELETE) {
             return entries;
         }
@@ -62,6 +63,9 @@ final class ResumeFilter {
         List<RowGroup.Entry> kept = new ArrayList<>();
         RoaringBitmap omittedRows = new RoaringBitmap();
         for (int index = 0; index < entries.size(); index++) {
+            if (!isNeeded.test(entries.get(index))) {
+                continue;
+            }
             byte[] key =
                     RowWriter.encodeKey(table, reader.wrap(entries.get(index).image()));
             if (ledger.isRowCurrent(

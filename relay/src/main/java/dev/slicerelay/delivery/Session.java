@@ -251,8 +251,21 @@ final class Session implements Link.Listener {
         loop.start(
                 slot.getAsInt(),
                 inHistory && slot.getAsInt() != Slices.NOT_FOUND && grant.allowsCatchUpFrom(position),
+                findUsableProgress(confirmation),
                 inheritedWork);
         return true;
+    }
+
+    /** The corrections of a progress name the keys that have left the slice since its target, as a catch-up from there would. */
+    private Message.@Nullable TransferProgress findUsableProgress(Readiness.Confirmation confirmation) {
+        Message.TransferProgress progress = hello.progress();
+        return progress != null
+                        && progress.target().horizon() >= Math.max(1, progress.from().horizon())
+                        && confirmation.history().containsPosition(progress.target())
+                        && confirmation.ledger().matchesPosition(progress.target())
+                        && grant.allowsCatchUpFrom(progress.target())
+                ? progress
+                : null;
     }
 
     private void onTick() {

@@ -1,5 +1,11 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.ledger.plan.PlanBuilder;
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.model.Table;
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.BitSet;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RowGroup;
@@ -44,6 +50,9 @@ final class Transfer implements AutoCloseable {
     /** The cursor before each chunk, and the current cursor last. */
     private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
 
+    /** The groups of the first plan. */
+    private GroupSequence groups;
+
     private List<DiscardedRows> discardedRows = List.of();
     private @Nullable KeyOriginScanner keyOrigins;
     private long requiredHorizon;
@@ -71,6 +80,52 @@ final class Transfer implements AutoCloseable {
         this.phase = phase;
         filter = new ResumeFilter(ledger, officeId);
         plans.add(plan);
+        groups = new GroupSequence(ledger.getSchema(), encoder, plan);
+    }
+
+    /**
+     * Omits what the office has spooled of an earlier transfer, if the ledger can give the changes since. It precedes {@link #beginAt},
+     * and reads the ledger, so a worker calls it.
+     */
+    void continueProgress(Message.TransferProgress progress) {
+        BitSet laterTables = new BitSet();
+        List<Table> tables = ledger.getSchema().tables();
+        for (int table = 0; table < tables.size(); table++) {
+            laterTables.set(table, table > progress.range().table());
+            // The origins of keys describe one plan, and not the spooled rows.
+            if (!laterTables.get(table)
+                    && !from.equals(Position.NONE)
+                    && ledger.getKeyLog().hasChanges(tables.get(table).id(), from.horizon())) {
+                return;
+            }
+        }
+        try (SliceView view = ledger.findView(getTarget().horizon(), getSlot());
+                PlanBuilder builder = ledger.createPlanBuilder()) {
+            if (view != null
+                    && ledger.findTablesToCompare(progress.target()).isEmpty()
+                    && ledger.writeChanges(view, progress.target(), laterTables, builder)) {
+                groups = new GroupSequence(
+                        ledger.getSchema(), encoder, plans.getFirst(), builder.buildPlan(view), progress.range());
+            }
+        }
+    }
+
+    boolean isContinuation() {
+        return groups.isContinuation();
+    }
+
+    /** Returns whether the plan follows from the office's position alone, so that another relay would send the same rows. */
+    boolean isReproducible() {
+        return phase != SessionStatus.Phase.RECONCILING && getSlot() != Slices.NOT_FOUND;
+    }
+
+    /** Returns what the chunks so far have completed. A stale transfer omits rows, so it completes nothing. */
+    Optional<Message.TransferProgress> describeProgress(long schemaHash) {
+        Cursor cursor = cursors.getLast();
+        return !isReproducible() || isStale() || plans.size() > 1 || groups.isCorrection(cursor.group())
+                ? Optional.empty()
+                : Optional.of(new Message.TransferProgress(
+                        from, getTarget(), schemaHash, groups.findCompleteRange(cursor.group(), cursor.row())));
     }
 
     Ledger getLedger() {
@@ -114,9 +169,9 @@ final class Transfer implements AutoCloseable {
     }
 
     private long countRows(int table, Operation operation) {
-        return plans.stream()
-                .mapToLong(plan -> plan.countRows(table, operation))
-                .sum();
+        // A correction's insert may be one of the plan's too. Too few inserts only make the office count its rows.
+        return plans.stream().mapToLong(plan -> plan.countRows(table, operation)).sum()
+                + (operation == Operation.DELETE ? groups.countCorrections(table, operation) : 0);
     }
 
     /** Opens the office's slice at the target, or at the head if the target is no longer recent. */
@@ -163,6 +218,16 @@ final class Transfer implements AutoCloseable {
 
     /** Returns whether the plan still fits an office that reports this transfer's start position in {@code hello}. */
     boolean isResumableBy(Message.Hello hello) {
+        if (hello.transferId() != id && (hello.progress() != null || isContinuation())) {
+            return false;
+        }
+        // The filter cannot omit a correction, because the catch-up would not know whether the office holds its key.
+        int chunkCount = hello.spooledChunkCount();
+        if (isContinuation()
+                && (chunkCount == 0 || chunkCount >= cursors.size()
+                        || (cursors.get(chunkCount).plan() == 0 && groups.isCorrection(cursors.get(chunkCount).group())))) {
+            return false;
+        }
         // A plan from a comparison fits only the database that was compared, and a position does not identify that.
         return id != INLINE_ID && (hello.transferId() == id || !isFromComparison());
     }
@@ -196,7 +261,7 @@ final class Transfer implements AutoCloseable {
         filter.rewindTo(chunkIndex);
         keyOrigins = null;
         requiredHorizon = connectionHorizon;
-        omitsValues = mayOmitValues && !isFromComparison();
+        omitsValues = mayOmitValues && !isFromComparison() && !isContinuation();
         return new Message.Begin(
                 from,
                 id,
@@ -244,8 +309,9 @@ final class Transfer implements AutoCloseable {
                 break;
             }
             if (isStale()
+                    || isContinuation()
                     || cursors.getLast().row() > 0
-                    || plans.getLast().getGroupCount() < MIN_PARALLEL_GROUP_COUNT
+                    || getGroupCount() < MIN_PARALLEL_GROUP_COUNT
                     || !wasLastChunkWholeGroup()) {
                 chunks.add(encodeNextChunk(group));
             } else {
@@ -261,22 +327,21 @@ final class Transfer implements AutoCloseable {
 
     /** Adds the first chunk of each of the next groups, up to a group that needs more chunks or starts with a large row. */
     private void encodeGroupsInParallel(List<Chunk> chunks) {
-        Plan plan = plans.getLast();
         int firstGroup = cursors.getLast().group();
-        RowGroup[] groups = new RowGroup[Math.min(PARALLEL_CHUNK_COUNT, plan.getGroupCount() - firstGroup)];
-        Arrays.setAll(groups, index -> plan.readGroup(firstGroup + index));
-        @Nullable Chunk[] encoded = new Chunk[groups.length];
-        ParallelTasks.runTasks(groups.length, index -> {
-            if (encoder.getLargeRowBytes(groups[index], 0) == 0) {
-                encoded[index] = encoder.encodeGroup(groups[index], 0, omitsValues);
+        RowGroup[] nextGroups = new RowGroup[Math.min(PARALLEL_CHUNK_COUNT, getGroupCount() - firstGroup)];
+        Arrays.setAll(nextGroups, index -> readGroup(firstGroup + index));
+        @Nullable Chunk[] encoded = new Chunk[nextGroups.length];
+        ParallelTasks.runTasks(nextGroups.length, index -> {
+            if (encoder.getLargeRowBytes(nextGroups[index], 0) == 0) {
+                encoded[index] = encoder.encodeGroup(nextGroups[index], 0, omitsValues);
             }
         });
-        for (int index = 0; index < groups.length; index++) {
+        for (int index = 0; index < nextGroups.length; index++) {
             Chunk chunk = encoded[index];
             if (chunk == null || cursors.getLast().row() > 0) {
                 return;
             }
-            advanceCursor(groups[index], chunk.rowCount(), chunk);
+            advanceCursor(nextGroups[index], chunk.rowCount(), chunk);
             chunks.add(chunk);
         }
     }
@@ -313,11 +378,20 @@ final class Transfer implements AutoCloseable {
     @Override
     public void close() {
         releaseBudget();
+        groups.close();
         plans.forEach(Plan::close);
     }
 
     private RowGroup readGroup() {
-        return plans.getLast().readGroup(cursors.getLast().group());
+        return readGroup(cursors.getLast().group());
+    }
+
+    private RowGroup readGroup(int index) {
+        return plans.size() == 1 ? groups.readGroup(index) : plans.getLast().readGroup(index);
+    }
+
+    private int getGroupCount() {
+        return plans.size() == 1 ? groups.getGroupCount() : plans.getLast().getGroupCount();
     }
 
     private Chunk encodeNextChunk(RowGroup group) {
@@ -325,11 +399,16 @@ final class Transfer implements AutoCloseable {
 
         Chunk chunk;
         int rowCount;
-        if (isStale()) {
+        Optional<Predicate<RowGroup.Entry>> rowFilter =
+                plans.size() == 1 ? groups.findRowFilter(cursor.group(), group) : Optional.empty();
+        if (isStale() || rowFilter.isPresent()) {
             List<RowGroup.Entry> entries = encoder.readEntries(group, cursor.row());
+            Predicate<RowGroup.Entry> isNeeded = rowFilter.orElse(_ -> true);
             chunk = encoder.encodeEntries(
                     group,
-                    filter.filterEntries(plans.getLast(), group, cursor.row(), entries, cursors.size() - 1),
+                    isStale()
+                            ? filter.filterEntries(plans.getLast(), group, cursor.row(), entries, isNeeded, cursors.size() - 1)
+                            : entries.stream().filter(isNeeded).toList(),
                     false);
             rowCount = entries.size();
         } else {
@@ -352,7 +431,7 @@ final class Transfer implements AutoCloseable {
     }
 
     private boolean isPlanSent() {
-        return cursors.getLast().group() == plans.getLast().getGroupCount();
+        return cursors.getLast().group() == getGroupCount();
     }
 
     /** Returns whether the plan is older than the connection, so that the transfer still reads the ledger's head. */

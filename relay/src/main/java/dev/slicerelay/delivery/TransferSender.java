@@ -1,5 +1,7 @@
 package dev.slicerelay.delivery;
 
+import java.util.ArrayList;
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.Slices;
@@ -47,6 +49,10 @@ final class TransferSender {
     /** The throttle of this connection's last transfer. */
     private @Nullable TransferThrottle throttle;
 
+    /** Whether the transfer is slow enough that its office should be able to continue it elsewhere. That costs a scan of its rows. */
+    private boolean reportsProgress;
+
+    private long beginNanos;
     private long sentRowCount;
     private long expectedRowCount;
 
@@ -114,6 +120,8 @@ final class TransferSender {
         machine.setPhase(transfer.getPhase());
         expectedRowCount = begin.expectedRowCount();
         throttle = createThrottle(transfer);
+        beginNanos = runtime.getNanos();
+        reportsProgress = transfer.isContinuation();
         limiter.onTransferBegun();
         if (transfer.getId() == Transfer.INLINE_ID) {
             List<Message.Chunk> chunks =
@@ -124,6 +132,9 @@ final class TransferSender {
                             : transfer.makeResumable(begin, slice.getPlanner().createTransferId()));
             chunks.forEach(link::send);
         } else {
+            if (transfer.isContinuation() && begin.firstChunkIndex() == 0) {
+                link.send(new Message.ProgressContinuation());
+            }
             link.send(begin);
         }
         continueTransfer(transfer);
@@ -232,7 +243,18 @@ final class TransferSender {
         }
     }
 
+    private static List<Message> encodeStep(Transfer transfer, int maxBytes, OptionalLong progressSchemaHash) {
+        List<Message> messages = new ArrayList<>(transfer.encodeChunks(maxBytes));
+        if (!messages.isEmpty() && progressSchemaHash.isPresent()) {
+            transfer.describeProgress(progressSchemaHash.getAsLong()).ifPresent(messages::add);
+        }
+        return messages;
+    }
+
     private void encodeChunks(Transfer transfer) {
+        reportsProgress |= office.hasCapability(Capability.TRANSFER_PROGRESS)
+                && (requireNonNull(throttle).isSlowLink() || runtime.getNanos() - beginNanos >= services.options().progressDelay().toNanos());
+        OptionalLong progressSchemaHash = reportsProgress ? OptionalLong.of(slice.getSchema().hash()) : OptionalLong.empty();
         runStep(
                 transfer.getPhase() == Phase.LIVE
                         ? services.chooseLiveExecutor(expectedRowCount)
@@ -243,7 +265,7 @@ final class TransferSender {
                         transfer.isComplete()
                                 ? transfer.getKeyOrigins().readMessage().stream()
                                         .toList()
-                                : transfer.encodeChunks(services.options().turnBytes())));
+                                : encodeStep(transfer, services.options().turnBytes(), progressSchemaHash)));
     }
 
     /** Runs {@code step}, which returns either the same transfer or the work that replaces it. */

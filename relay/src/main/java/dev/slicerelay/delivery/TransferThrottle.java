@@ -73,7 +73,7 @@ final class TransferThrottle {
 
     /** Returns whether the next step may start now. If not, it may start when the grant handler runs. */
     boolean tryStartStep() {
-        if (stepCount++ == 0 || creditBytes >= SLOW_LINK_CREDIT_STEP_COUNT * stepBytes) {
+        if (stepCount++ == 0 || isSlowLink()) {
             releaseTurn();
             return tryPassPacer();
         }
@@ -81,6 +81,10 @@ final class TransferThrottle {
         request = new TransferScheduler.Request(
                 creditBytes > 0, deadlineNanos, () -> executor.execute(this::onTurnGranted));
         return scheduler.requestTurn(request, previous) && tryPassPacer();
+    }
+
+    boolean isSlowLink() {
+        return creditBytes >= SLOW_LINK_CREDIT_STEP_COUNT * stepBytes;
     }
 
     private void onTurnGranted() {

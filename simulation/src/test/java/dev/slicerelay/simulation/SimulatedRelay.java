@@ -64,6 +64,7 @@ final class SimulatedRelay {
                 environment.chooseDuration(500, 10_000),
                 environment.chooseDuration(3_000, 20_000),
                 environment.hasRoutineAudits ? environment.chooseDuration(2_000, 20_000) : Duration.ofMinutes(2),
+                Duration.ZERO,
                 environment.chooseInt(0, 16, 64, 4096),
                 environment.chooseInt(1, 100, 1 << 18),
                 environment.chooseInt(1, 200, 1 << 17),

@@ -74,6 +74,7 @@ final class WireChecker {
                 transferId = begin.transferId();
                 environment.recordCoverageIf(begin.firstChunkIndex() > 0, CoveragePoint.RESUMED_TRANSFER);
             }
+            case Message.ProgressContinuation _ -> environment.recordCoverage(CoveragePoint.CONTINUED_PROGRESS);
             case Message.Chunk chunk ->
                 RowChange.decodeChunk(connectionSchema, chunk).forEach(change -> checkChange(state, change));
             case Message.Commit commit ->

@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.model.SortKeyEncoder;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.SpillBuffer;

@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.model.SortKeyEncoder;
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
 import dev.slicerelay.closure.ChangeSet;
