@@ -33,3 +33,9 @@ A native TLS provider should bring the office close to the relay's cost, at the 
 ## What failed
 
 The first version changed the suite in the client only. Netty's default list has no ChaCha20 suite, so every handshake failed. Both ends now use one constant, and the transport tests connect the real client to the real server.
+
+## AES for offices with the native provider
+
+ChaCha20-Poly1305 was 12% of the relays' samples during the fleet's first load. With AVX2 and no AVX-512, the JDK encrypts 16 KiB records at 2.3 to
+2.7 ms for each MiB with it, and at 0.3 to 0.4 ms with AES-128-GCM (three alternating runs of 512 MiB, after one for warm-up). The relay now accepts both
+and follows the client's order. The native provider lists AES first if the processor has the instructions, in offices of 0.3.0 too. Other clients offer only ChaCha20.

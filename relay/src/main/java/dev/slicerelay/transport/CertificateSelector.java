@@ -1,5 +1,6 @@
 package dev.slicerelay.transport;
 
+import javax.net.ssl.SSLParameters;
 import dev.slicerelay.protocol.TlsClient;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.security.TlsIdentity;
@@ -21,6 +22,9 @@ final class CertificateSelector {
     /** The fingerprint of the certificate that a connection uses. */
     static final AttributeKey<String> FINGERPRINT = AttributeKey.valueOf(CertificateSelector.class, "fingerprint");
 
+    /** An office's native provider prefers it if its processor has AES instructions. It costs a relay less (journal/tls.md). */
+    private static final String AES_CIPHER_SUITE = "TLS_AES_128_GCM_SHA256";
+
     private static final int MAX_CLIENT_HELLO_BYTES = 16 * 1024;
 
     /** {@link PendingConnections} has one timeout for the handshake and the opening message together. */
@@ -28,7 +32,7 @@ final class CertificateSelector {
 
     private final Authenticator authenticator;
     private final Executor handshakeExecutor;
-    private final TlsContexts contexts = new TlsContexts(TlsClient.PROTOCOL, TlsClient.CIPHER_SUITE);
+    private final TlsContexts contexts = new TlsContexts(TlsClient.PROTOCOL, TlsClient.CIPHER_SUITE, AES_CIPHER_SUITE);
 
     /** Runs the handshakes' computation on {@code handshakeExecutor}, so that a burst of them delays no delivery. */
     CertificateSelector(Authenticator authenticator, Executor handshakeExecutor) {
@@ -45,6 +49,9 @@ final class CertificateSelector {
             @Override
             protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
                 SslHandler handler = context.newHandler(allocator, handshakeExecutor);
+                SSLParameters parameters = handler.engine().getSSLParameters();
+                parameters.setUseCipherSuitesOrder(false);
+                handler.engine().setSSLParameters(parameters);
                 handler.engine()
                         .setHandshakeApplicationProtocolSelector((_, offered) ->
                                 offered.contains(TlsClient.APPLICATION_PROTOCOL) ? TlsClient.APPLICATION_PROTOCOL : "");

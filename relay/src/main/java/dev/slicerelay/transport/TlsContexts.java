@@ -33,9 +33,9 @@ public final class TlsContexts {
         cipherSuites = null;
     }
 
-    TlsContexts(String protocol, String cipherSuite) {
+    TlsContexts(String protocol, String... acceptedSuites) {
         protocols = new String[] {protocol};
-        cipherSuites = List.of(cipherSuite);
+        cipherSuites = List.of(acceptedSuites);
     }
 
     public SslContext getContext(TlsIdentity identity) {
