@@ -13,3 +13,36 @@ The turns of [transfer-order.md](transfer-order.md) do not help, because a turn 
 | Acknowledge each chunk, and keep one window for all transfers | A slow or stalled office occupies the window, and its own link's queue looks like the uplink's. Offices of 0.3.0 send no such acknowledgement. Not built. |
 | The kernel's round trip time | It ignores a busy office, but Java has no access to it without a native transport, it ends at a TCP proxy, and delayed acknowledgements add 40 ms on idle connections. Not built. |
 | Ping the connections that carry no bulk data | It measures what a small delivery meets. Chosen. The lower quartile of up to 12 connections ignores single offices. |
+
+## The rate
+
+The queue integrates the excess rate, so each round of 100 ms corrects the rate by the delay's change and by its distance from a target.
+The target grows as the rate falls, as in Swift, so that relays converge and other traffic cannot starve them.
+
+| Step | Result |
+|---|---|
+| Start at 32 MB/s and double | On the model of a 450 MB/s network, three of the four tests of transfer order failed, because the ramp is a third of the move. A relay now limits nothing until it has seen a queue. Its first congestion is therefore the worst. |
+| Keep a probe's last answer for 3 s | With busy offices, stale answers held the estimate at 0.6 s and the rate at its minimum. Moves took 53 and 30 s instead of 19 and 13. Answers now expire after 100 ms, and the rate stays above a sixth of one that the uplink has sustained. |
+| Count a new probe's first ping by its age | That is a lower bound, so the queue looked empty and the rate doubled into it. |
+| Grow whenever a step has waited | Small deliveries wait too. They quadrupled the rate between two moves, and the second had a p99 lag of 1.9 s. Growth now needs half of the rate to be in use, and is at most 28% a round. |
+
+## Measured
+
+Three relays and 300 offices on one shared machine, with a packet forwarder between two network namespaces: 200 Mbit/s, a round trip of 40 ms and a
+queue of 1 s, with CUBIC. 200 offices gain 1.5 MB each, which needs 12.3 s. The lag is that of the other 100 offices. Runs alternated, with two moves each.
+
+| | Last gainer, s | Other offices' p99 lag, s | Dropped packets |
+|---|---|---|---|
+| 0.3.0, first move | 13.2, 13.5 | 3.5, 3.5 | 5,900, 5,900 |
+| 0.3.0, second move | 13.2, 13.7 | 2.8, 2.5 | 2,900, 5,000 |
+| Paced, first move | 19.2, 14.8 | 1.4, 1.1 | 0, 0 |
+| Paced, second move | 14.1, 13.9 | 0.38, 0.42 | 0, 0 |
+
+Pacing costs 2 to 7% of a move once the rate is known, and more in a relay's first congestion, when the rate falls too far while the sockets drain.
+
+**Wrong guess.** I expected this rig to show the fleet's failovers. 0.3.0 had none here, and with BBR its p99 lag was only 0.4 s, against 0.3 s when paced.
+Whether pacing cures the fleet's 42 s is unmeasured.
+
+**Limits.** A queue that is shorter than the target gives no signal. With one of 30 ms, an earlier version of the controller left the lag as it was, at
+0.4 to 0.6 s, and its moves took 14 to 24 s against 13.7 s. Processors that are saturated at most offices look like a queue.
+While the rate binds, a slow link may never fill its socket, and then waits behind the transfers with earlier deadlines.

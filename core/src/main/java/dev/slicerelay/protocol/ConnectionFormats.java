@@ -68,7 +68,8 @@ final class ConnectionFormats {
         if (output.getVersion() == Version4Adapter.VERSION) {
             Version4Adapter.writeOffice(output);
         } else {
-            output.writeRecord(hello.peer(), ConnectionFormats::writePeer).writeTagged(1, hello.progress(), DeliveryFormats::writeProgress);
+            output.writeRecord(hello.peer(), ConnectionFormats::writePeer)
+                    .writeTagged(1, hello.progress(), DeliveryFormats::writeProgress);
         }
     }
 

@@ -53,8 +53,10 @@ final class DeliveryFormats {
                     ChunkPrefix.class,
                     (m, output) -> output.writeFields(m.frameLength(), m.byteCount(), m.digest()),
                     input -> new ChunkPrefix(input.readInt(), input.readInt(), input.readString())),
-            new MessageFormat<>(41, Message.TransferProgress.class, DeliveryFormats::writeProgress, DeliveryFormats::readProgress),
-            new MessageFormat<>(42, Message.ProgressContinuation.class, (_, _) -> {}, _ -> new Message.ProgressContinuation()),
+            new MessageFormat<>(
+                    41, Message.TransferProgress.class, DeliveryFormats::writeProgress, DeliveryFormats::readProgress),
+            new MessageFormat<>(
+                    42, Message.ProgressContinuation.class, (_, _) -> {}, _ -> new Message.ProgressContinuation()),
             new MessageFormat<>(22, ChunkContinuation.class, (_, _) -> {}, _ -> new ChunkContinuation()),
             new MessageFormat<>(
                     23,
@@ -115,12 +117,20 @@ final class DeliveryFormats {
     }
 
     static void writeProgress(Message.TransferProgress progress, FieldWriter output) {
-        output.writeFields(progress.from(), progress.target(), progress.schemaHash(), progress.range().table(), progress.range().endKey());
+        output.writeFields(
+                progress.from(),
+                progress.target(),
+                progress.schemaHash(),
+                progress.range().table(),
+                progress.range().endKey());
     }
 
     static Message.TransferProgress readProgress(FieldReader input) {
         return new Message.TransferProgress(
-                input.readPosition(), input.readPosition(), input.readLong(), new KeyRange(input.readInt(), input.readBytes()));
+                input.readPosition(),
+                input.readPosition(),
+                input.readLong(),
+                new KeyRange(input.readInt(), input.readBytes()));
     }
 
     private static void writeChunk(Chunk chunk, FieldWriter output) {

@@ -15,7 +15,9 @@ public record KeyRange(int table, byte[] endKey) implements Comparable<KeyRange>
     /** A greater range contains a lesser one. */
     @Override
     public int compareTo(KeyRange other) {
-        return table == other.table ? Arrays.compareUnsigned(endKey, other.endKey) : Integer.compare(table, other.table);
+        return table == other.table
+                ? Arrays.compareUnsigned(endKey, other.endKey)
+                : Integer.compare(table, other.table);
     }
 
     @Override

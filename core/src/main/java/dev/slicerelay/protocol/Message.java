@@ -83,7 +83,8 @@ public sealed interface Message {
                     Availability.AVAILABLE,
                     UNKNOWN_ACCEPTANCE,
                     ANY_RELAY,
-                    Peer.LOCAL, null);
+                    Peer.LOCAL,
+                    null);
         }
 
         /** Creates the message of an office whose position and counts are unknown. */
@@ -100,7 +101,8 @@ public sealed interface Message {
                     availability,
                     UNKNOWN_ACCEPTANCE,
                     ANY_RELAY,
-                    peer, null);
+                    peer,
+                    null);
         }
     }
 

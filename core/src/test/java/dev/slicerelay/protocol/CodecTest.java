@@ -158,7 +158,8 @@ class CodecTest {
                         Message.Hello.Availability.DATABASE_UNAVAILABLE,
                         generateLong(random),
                         generateLong(random),
-                        Peer.LOCAL, random.nextBoolean() ? generateProgress(random) : null),
+                        Peer.LOCAL,
+                        random.nextBoolean() ? generateProgress(random) : null),
                 new Message.Probe(random.nextInt(60_000), random.nextLong(Long.MAX_VALUE)),
                 new Message.AdminRequest(generateBytes(random), "{}"),
                 new Message.AdminResponse("[1]", random.nextBoolean()),
@@ -181,7 +182,8 @@ class CodecTest {
                 new Message.Chunk(0, Operation.DELETE, null, 0, new byte[0]),
                 new Message.ChunkPrefix(Integer.MAX_VALUE, random.nextInt(Integer.MAX_VALUE), "digest"),
                 new Message.ChunkContinuation(),
-generateProgress(random), new Message.ProgressContinuation(),
+                generateProgress(random),
+                new Message.ProgressContinuation(),
                 new Message.ComparedKeys(KeyComparisons.NONE),
                 new Message.KeyOrigins(
                         random.nextInt(1000),
@@ -226,7 +228,10 @@ generateProgress(random), new Message.ProgressContinuation(),
 
     private static Message.TransferProgress generateProgress(Random random) {
         return new Message.TransferProgress(
-                generatePosition(random), generatePosition(random), generateLong(random), new KeyRange(3, generateBytes(random)));
+                generatePosition(random),
+                generatePosition(random),
+                generateLong(random),
+                new KeyRange(3, generateBytes(random)));
     }
 
     private static Position generatePosition(Random random) {

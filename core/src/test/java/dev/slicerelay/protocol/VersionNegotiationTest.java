@@ -131,7 +131,18 @@ class VersionNegotiationTest {
 
     private static Hello createHello(Peer peer) {
         return new Hello(
-                "7", new byte[] {1, 2}, createReport(List.of()), 0, 0, 0, 0, Hello.Availability.AVAILABLE, 0, 0, peer, null);
+                "7",
+                new byte[] {1, 2},
+                createReport(List.of()),
+                0,
+                0,
+                0,
+                0,
+                Hello.Availability.AVAILABLE,
+                0,
+                0,
+                peer,
+                null);
     }
 
     private static OfficeReport createReport(List<Warning> warnings) {

@@ -130,7 +130,12 @@ final class DeliveryReceiver {
             transfer = new Transfer(begin.transferId(), begin.from(), schema, receiveTime, spool.getChunkCount());
         } else if (transfer == null
                 || begin.firstChunkIndex() != getSpooledChunkCount()
-                || !transfer.equals(new Transfer(begin.transferId(), begin.from(), schema, transfer.beginTime(), transfer.inheritedChunkCount()))) {
+                || !transfer.equals(new Transfer(
+                        begin.transferId(),
+                        begin.from(),
+                        schema,
+                        transfer.beginTime(),
+                        transfer.inheritedChunkCount()))) {
             throw new MalformedDataException(
                     "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
         }

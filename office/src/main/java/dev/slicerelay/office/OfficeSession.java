@@ -143,7 +143,8 @@ public final class OfficeSession implements AutoCloseable {
                 Message.Hello.Availability.AVAILABLE,
                 positionAcceptedMicros,
                 relayId,
-                Peer.LOCAL, receiver.findProgress(report.position())));
+                Peer.LOCAL,
+                receiver.findProgress(report.position())));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
@@ -266,7 +267,8 @@ public final class OfficeSession implements AutoCloseable {
                 receiver.getKeys().addOrigins(origins);
             case Message.DeclaredKey(int table, KeyDeclaration declaration)
             when receiver.isReceiving() -> receiver.getKeys().addDeclaration(table, declaration);
-            case Message.ProgressContinuation _ when connection instanceof Welcomed && !receiver.isReceiving() -> receiver.expectContinuation();
+            case Message.ProgressContinuation _
+            when connection instanceof Welcomed && !receiver.isReceiving() -> receiver.expectContinuation();
             case Message.TransferProgress progress when receiver.isReceiving() -> receiver.recordProgress(progress);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk

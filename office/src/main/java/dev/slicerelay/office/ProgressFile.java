@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
@@ -59,8 +58,8 @@ final class ProgressFile {
                 int length = ByteBuffer.wrap(ChecksummedBlocks.readBlock(input, offset, Integer.BYTES))
                         .getInt();
                 MessageCodec.checkFrameLength(length, (int) Math.min(input.size() - offset, Integer.MAX_VALUE / 2));
-                consumer.accept(
-                        MessageCodec.decodeMessage(ChecksummedBlocks.readBlock(input, offset + LENGTH_BLOCK_BYTES, length)));
+                consumer.accept(MessageCodec.decodeMessage(
+                        ChecksummedBlocks.readBlock(input, offset + LENGTH_BLOCK_BYTES, length)));
             }
         } catch (IOException | MalformedDataException e) {
             LOG.debug("Ignoring the rest of {}", path, e);
@@ -86,7 +85,9 @@ final class ProgressFile {
         try {
             byte[] body = MessageCodec.encodeMessage(message);
             ChecksummedBlocks.appendBlock(
-                    channel, ByteBuffer.allocate(Integer.BYTES).putInt(body.length).array(), Integer.BYTES);
+                    channel,
+                    ByteBuffer.allocate(Integer.BYTES).putInt(body.length).array(),
+                    Integer.BYTES);
             ChecksummedBlocks.appendBlock(channel, body, body.length);
         } catch (IOException e) {
             handleFailure(e);

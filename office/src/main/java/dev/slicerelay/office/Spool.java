@@ -1,6 +1,5 @@
 package dev.slicerelay.office;
 
-import java.util.function.UnaryOperator;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -15,6 +14,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of one delivery: in memory up to a limit, and in a temporary file beyond it. Not thread-safe. */
@@ -157,7 +157,8 @@ public final class Spool implements StoredChunks {
             file = null;
             clear();
             for (int index = 0; index < keptCount; index++) {
-                addChunk(mapper.apply(previousFile == null ? previousChunks.get(index) : previousFile.readChunk(index)));
+                addChunk(
+                        mapper.apply(previousFile == null ? previousChunks.get(index) : previousFile.readChunk(index)));
             }
         }
     }

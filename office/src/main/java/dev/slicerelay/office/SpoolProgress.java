@@ -1,6 +1,5 @@
 package dev.slicerelay.office;
 
-import java.io.UncheckedIOException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
@@ -16,6 +15,7 @@ import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.protocol.SchemaCodec;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

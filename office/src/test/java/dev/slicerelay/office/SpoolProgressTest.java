@@ -33,7 +33,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SpoolProgressTest {
     private static final Table TABLE = new Table(
-            1, "public", "item", List.of(new Column(1, "id", ValueKind.INTEGER, 0, "bigint", true)), List.of(0), List.of(), List.of());
+            1,
+            "public",
+            "item",
+            List.of(new Column(1, "id", ValueKind.INTEGER, 0, "bigint", true)),
+            List.of(0),
+            List.of(),
+            List.of());
     private static final Schema SCHEMA = new Schema(1, List.of(TABLE), List.of());
     private static final Position FROM = new Position(1, 5, 5);
     private static final Token TOKEN = new Token("7", 1, "00".repeat(Token.SECRET_BYTES), "ab".repeat(32));
@@ -130,7 +136,8 @@ class SpoolProgressTest {
     }
 
     private void spoolKeys(long... keys) {
-        List<byte[]> images = LongStream.of(keys).mapToObj(SpoolProgressTest::encodeKey).toList();
+        List<byte[]> images =
+                LongStream.of(keys).mapToObj(SpoolProgressTest::encodeKey).toList();
         spool.addChunk(ChunkCodec.encodeChunk(SCHEMA, 0, Operation.INSERT, null, images));
     }
 

@@ -1,6 +1,5 @@
 package dev.slicerelay.delivery;
 
-import org.jspecify.annotations.Nullable;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAnswer;
 import dev.slicerelay.delivery.DeliveryState.Idle;
 import dev.slicerelay.delivery.DeliveryState.Stopped;
@@ -18,6 +17,7 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one admitted office current: decides which delivery is due, and tracks the office's position. A {@link ReconciliationDriver}
@@ -87,7 +87,11 @@ final class DeliveryLoop {
     }
 
     /** Starts at the position in the office's Hello, and continues the previous session's work if it still applies. */
-    void start(int officeSlot, boolean isPositionUsable, Message.@Nullable TransferProgress progress, CompletableFuture<DeliveryWork> inheritedWork) {
+    void start(
+            int officeSlot,
+            boolean isPositionUsable,
+            Message.@Nullable TransferProgress progress,
+            CompletableFuture<DeliveryWork> inheritedWork) {
         Message.Hello hello = office.hello();
         SessionSchema schema = slice.getSchema();
         services.observer()

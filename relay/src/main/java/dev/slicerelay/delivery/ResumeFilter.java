@@ -1,6 +1,5 @@
 package dev.slicerelay.delivery;
 
-import java.util.function.Predicate;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.OmittedRows;
 import dev.slicerelay.ledger.plan.Plan;
@@ -11,6 +10,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -53,7 +53,12 @@ final class ResumeFilter {
 
     /** Returns which of {@code entries}, the rows of {@code group} from {@code firstRow} on, to send in chunk {@code chunkIndex}. The office has those that are not needed. */
     List<RowGroup.Entry> filterEntries(
-            Plan plan, RowGroup group, int firstRow, List<RowGroup.Entry> entries, Predicate<RowGroup.Entry> isNeeded, int chunkIndex) {
+            Plan plan,
+            RowGroup group,
+            int firstRow,
+            List<RowGroup.Entry> entries,
+            Predicate<RowGroup.Entry> isNeeded,
+            int chunkIndex) {
         if (group.operation() == Operation.DELETE) {
             return entries;
         }

@@ -260,7 +260,8 @@ final class Session implements Link.Listener {
     private Message.@Nullable TransferProgress findUsableProgress(Readiness.Confirmation confirmation) {
         Message.TransferProgress progress = hello.progress();
         return progress != null
-                        && progress.target().horizon() >= Math.max(1, progress.from().horizon())
+                        && progress.target().horizon()
+                                >= Math.max(1, progress.from().horizon())
                         && confirmation.history().containsPosition(progress.target())
                         && confirmation.ledger().matchesPosition(progress.target())
                         && grant.allowsCatchUpFrom(progress.target())

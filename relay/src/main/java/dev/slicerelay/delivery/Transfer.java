@@ -1,16 +1,13 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.closure.Slices;
-import dev.slicerelay.model.Table;
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.BitSet;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.plan.RowGroup;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
@@ -20,7 +17,10 @@ import dev.slicerelay.protocol.TableLimit.RowChanges;
 import dev.slicerelay.store.memory.ParallelTasks;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +170,9 @@ final class Transfer implements AutoCloseable {
 
     private long countRows(int table, Operation operation) {
         // A correction's insert may be one of the plan's too. Too few inserts only make the office count its rows.
-        return plans.stream().mapToLong(plan -> plan.countRows(table, operation)).sum()
+        return plans.stream()
+                        .mapToLong(plan -> plan.countRows(table, operation))
+                        .sum()
                 + (operation == Operation.DELETE ? groups.countCorrections(table, operation) : 0);
     }
 
@@ -224,8 +226,10 @@ final class Transfer implements AutoCloseable {
         // The filter cannot omit a correction, because the catch-up would not know whether the office holds its key.
         int chunkCount = hello.spooledChunkCount();
         if (isContinuation()
-                && (chunkCount == 0 || chunkCount >= cursors.size()
-                        || (cursors.get(chunkCount).plan() == 0 && groups.isCorrection(cursors.get(chunkCount).group())))) {
+                && (chunkCount == 0
+                        || chunkCount >= cursors.size()
+                        || (cursors.get(chunkCount).plan() == 0
+                                && groups.isCorrection(cursors.get(chunkCount).group())))) {
             return false;
         }
         // A plan from a comparison fits only the database that was compared, and a position does not identify that.
@@ -407,7 +411,8 @@ final class Transfer implements AutoCloseable {
             chunk = encoder.encodeEntries(
                     group,
                     isStale()
-                            ? filter.filterEntries(plans.getLast(), group, cursor.row(), entries, isNeeded, cursors.size() - 1)
+                            ? filter.filterEntries(
+                                    plans.getLast(), group, cursor.row(), entries, isNeeded, cursors.size() - 1)
                             : entries.stream().filter(isNeeded).toList(),
                     false);
             rowCount = entries.size();

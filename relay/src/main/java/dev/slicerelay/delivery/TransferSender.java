@@ -1,7 +1,5 @@
 package dev.slicerelay.delivery;
 
-import java.util.ArrayList;
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.Slices;
@@ -14,7 +12,9 @@ import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.ProtocolViolationException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -253,8 +253,11 @@ final class TransferSender {
 
     private void encodeChunks(Transfer transfer) {
         reportsProgress |= office.hasCapability(Capability.TRANSFER_PROGRESS)
-                && (requireNonNull(throttle).isSlowLink() || runtime.getNanos() - beginNanos >= services.options().progressDelay().toNanos());
-        OptionalLong progressSchemaHash = reportsProgress ? OptionalLong.of(slice.getSchema().hash()) : OptionalLong.empty();
+                && (requireNonNull(throttle).isSlowLink()
+                        || runtime.getNanos() - beginNanos
+                                >= services.options().progressDelay().toNanos());
+        OptionalLong progressSchemaHash =
+                reportsProgress ? OptionalLong.of(slice.getSchema().hash()) : OptionalLong.empty();
         runStep(
                 transfer.getPhase() == Phase.LIVE
                         ? services.chooseLiveExecutor(expectedRowCount)

@@ -1,6 +1,5 @@
 package dev.slicerelay.transport;
 
-import javax.net.ssl.SSLParameters;
 import dev.slicerelay.protocol.TlsClient;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.security.TlsIdentity;
@@ -14,6 +13,7 @@ import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Promise;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Starts TLS with the certificate that the client pins, which its server name (SNI) identifies. Thread-safe. */

@@ -74,11 +74,13 @@ class TransferProgressTest {
         List<Rule> rules = IntStream.range(0, TABLE_COUNT)
                 .mapToObj(table -> new Rule(table, new Rule.AllOffices(), null, table + 1))
                 .toList();
-        try (SliceStore store = SliceStore.create(directory.resolve("store"), new Definition(1, SCHEMA, 0, true, rules))) {
+        try (SliceStore store =
+                SliceStore.create(directory.resolve("store"), new Definition(1, SCHEMA, 0, true, rules))) {
             store.loadRows(0, List.of(encodeValues(-1, 0)));
             Position from = new Position(1, horizon, horizon);
             store.commitBatch(from);
-            Ledger ledger = new Ledger(store, 1, from, new ReentrantLock(), directory.resolve("ledger"), createOptions());
+            Ledger ledger =
+                    new Ledger(store, 1, from, new ReentrantLock(), directory.resolve("ledger"), createOptions());
             from = writeRows(store, ledger, random, seed % 2 == 0 ? 0 : 300);
             officeRows = Map.copyOf(sourceRows);
             writeRows(store, ledger, random, 1500);
@@ -110,7 +112,13 @@ class TransferProgressTest {
     private Transfer beginTransfer(Ledger ledger, Position from) {
         ChunkEncoder encoder = new ChunkEncoder(ledger, DeliveryOptions.DEFAULT, new LargeRowBudget(1 << 30));
         Transfer transfer = new Transfer(
-                ledger, encoder, "-1", from, 1, SessionStatus.Phase.CATCHING_UP, requireNonNull(ledger.planCatchUp("-1", from)));
+                ledger,
+                encoder,
+                "-1",
+                from,
+                1,
+                SessionStatus.Phase.CATCHING_UP,
+                requireNonNull(ledger.planCatchUp("-1", from)));
         spool.subList(progressChangeCount, spool.size()).clear();
         if (progress != null) {
             transfer.continueProgress(progress);
@@ -140,7 +148,9 @@ class TransferProgressTest {
         for (int index = 0; index < rows.getRowCount(); index++) {
             Key key = new Key(chunk.table(), rows.moveTo(index).getLong(0));
             if (chunk.operation() == Operation.DELETE) {
-                assertThat(officeRows.containsKey(key) || spool.stream().anyMatch(change -> change.key().equals(key)))
+                assertThat(officeRows.containsKey(key)
+                                || spool.stream()
+                                        .anyMatch(change -> change.key().equals(key)))
                         .as("the office knows the deleted %s", key)
                         .isTrue();
             }
@@ -184,7 +194,16 @@ class TransferProgressTest {
 
     private static LedgerOptions createOptions() {
         return new LedgerOptions(
-                Duration.ofDays(1), Duration.ofDays(1), 1 << 26, 8, 1000, 0, 1 << 30, Runnable::run, new SplittableRandom(1), () -> 0);
+                Duration.ofDays(1),
+                Duration.ofDays(1),
+                1 << 26,
+                8,
+                1000,
+                0,
+                1 << 30,
+                Runnable::run,
+                new SplittableRandom(1),
+                () -> 0);
     }
 
     private static byte[] encodeValues(long... values) {

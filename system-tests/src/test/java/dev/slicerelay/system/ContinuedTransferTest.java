@@ -33,7 +33,8 @@ class ContinuedTransferTest {
         RelayProcess second = cluster.startRelay();
         TcpProxy proxy = cluster.startProxy(first.getPort());
         proxy.setBandwidth(1_250_000);
-        OfficeProcess office = cluster.startOffice("1", cluster.createOfficeDatabase("1", kind), List.of(proxy.getAddress()));
+        OfficeProcess office =
+                cluster.startOffice("1", cluster.createOfficeDatabase("1", kind), List.of(proxy.getAddress()));
         if (!isFirstLoad) {
             fixture.awaitExactSlices();
             fixture.commitSql("UPDATE customer SET branch_id = 1");

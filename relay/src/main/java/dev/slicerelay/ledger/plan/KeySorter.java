@@ -1,11 +1,11 @@
 package dev.slicerelay.ledger.plan;
 
-import dev.slicerelay.model.SortKeyEncoder;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.SortKeyEncoder;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.memory.ParallelTasks;

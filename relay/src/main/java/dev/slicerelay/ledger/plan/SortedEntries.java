@@ -1,9 +1,9 @@
 package dev.slicerelay.ledger.plan;
 
-import dev.slicerelay.model.SortKeyEncoder;
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
 import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.model.SortKeyEncoder;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.store.memory.ParallelTasks;
