@@ -4,6 +4,7 @@ import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +174,29 @@ public final class ChangeSet {
                     getMask(LOSSES, block, slot) | getMask(GAINS, block, slot) | getMask(UPDATES, block, slot));
         }
         return count;
+    }
+
+    /**
+     * Returns {@link #countEntries}. If that must read the office's masks, it also appends the entries to {@code entries}: each times
+     * 4, plus 1 if the office has its row before the batch, plus 2 if it has it afterwards.
+     */
+    public int listEntries(int slot, IntArrayList entries) {
+        if (entryCounts != null) {
+            return countEntries(slot);
+        }
+        int oldSize = entries.size();
+        for (int block = 0; block < getBlockCount(); block++) {
+            long updates = getMask(UPDATES, block, slot);
+            long before = updates | getMask(LOSSES, block, slot);
+            long after = updates | getMask(GAINS, block, slot);
+            for (long mask = before | after; mask != 0; mask &= mask - 1) {
+                int bit = Long.numberOfTrailingZeros(mask);
+                entries.add(4 * (block * BLOCK_SIZE + bit)
+                        + (int) ((before >>> bit) & 1)
+                        + 2 * (int) ((after >>> bit) & 1));
+            }
+        }
+        return entries.size() - oldSize;
     }
 
     /** Returns false only if no entry changes the office's slice, in constant time. */

@@ -4,16 +4,23 @@ import static dev.slicerelay.closure.SyntheticFinvale.encodeKey;
 import static dev.slicerelay.closure.SyntheticFinvale.encodeRow;
 
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
+import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.compare.Comparison;
+import dev.slicerelay.ledger.compare.DifferenceReport;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.protocol.ComparisonScanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -75,6 +82,7 @@ public final class FleetSizeBenchmark {
                     "scans of 10 slices, rows",
                     () -> IntStream.range(0, 10).mapToLong(this::countRows).sum());
         }
+        measureAudits();
         measurePhase("100 batches of new prices, bytes of each", () -> runBatches(100, this::insertPrice));
         for (int list = 0; list < 4; list++) {
             measureMove(list);
@@ -84,6 +92,71 @@ public final class FleetSizeBenchmark {
         }
         measurePhase("move of a tenth of the customers, bytes", this::commitBatch);
         measurePhase("its log, bytes a row of the store", this::awaitLog);
+    }
+
+    private void measureAudits() {
+        List<byte[]> answers =
+                IntStream.range(0, 10).mapToObj(this::computeAnswer).toList();
+        measureComparisons(answers, Comparison.Method.SCAN);
+        measureComparisons(answers, Comparison.Method.SHARED_SCAN);
+        measureComparisons(answers, Comparison.Method.SHARED_SCAN);
+        compareOffice(0, Comparison.Method.DIGEST_OR_SCAN, answers.getFirst());
+        measurePhase("pass for the digests, with its pauses, rows", this::awaitDigests);
+        measureComparisons(answers, Comparison.Method.DIGEST_OR_SCAN);
+    }
+
+    private void measureComparisons(List<byte[]> answers, Comparison.Method method) {
+        measurePhase(
+                "10 comparisons by " + method + ", rows",
+                () -> IntStream.range(0, answers.size())
+                        .mapToLong(office -> compareOffice(office, method, answers.get(office)))
+                        .sum());
+    }
+
+    private long awaitDigests() {
+        while (!ledger.hasDigests()) {
+            ledger.releaseHorizons(sliceStore::releaseHorizons);
+            LockSupport.parkNanos(1_000_000);
+        }
+        return sliceStore.getRowCount();
+    }
+
+    /** Returns what an exact office answers to the first query. */
+    private byte[] computeAnswer(int office) {
+        try (SliceView view = openView(office);
+                ComparisonScanner scanner = new ComparisonScanner(
+                        view.getSchema(),
+                        (table, consumer) -> {
+                            RowReader reader = new RowReader(
+                                    view.getSchema().getTable(table).columns());
+                            view.scanRows(
+                                    table,
+                                    -1,
+                                    (_, address) -> consumer.accept(
+                                            reader.wrap(view.getImages().readImage(address))));
+                        },
+                        new SpillBuffer(Path.of(""), 0))) {
+            return scanner.computeAnswer(Comparison.createFirstQuery(view.getSchema(), false));
+        }
+    }
+
+    private long compareOffice(int office, Comparison.Method method, byte[] answer) {
+        try (SliceView view = openView(office);
+                Comparison comparison = ledger.startComparison(
+                        view,
+                        Comparison.createFirstQuery(view.getSchema(), false),
+                        method,
+                        new DifferenceReport(view))) {
+            comparison.processAnswer(answer);
+            if (!comparison.isComplete()) {
+                throw new IllegalStateException("office " + office + " differs from its own slice");
+            }
+            return comparison.getRemoteRowCount();
+        }
+    }
+
+    private SliceView openView(int office) {
+        return ledger.openView(Integer.toString(100 + office));
     }
 
     private void measureMove(int list) {
@@ -118,7 +191,7 @@ public final class FleetSizeBenchmark {
     }
 
     private long countRows(int office) {
-        try (SliceView view = ledger.openView(Integer.toString(100 + office))) {
+        try (SliceView view = openView(office)) {
             return IntStream.range(0, Entity.values().length)
                     .mapToLong(table -> view.countRows(table, Long.MAX_VALUE))
                     .sum();

@@ -1,82 +1,94 @@
 package dev.slicerelay.ledger.compare;
 
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.ChangeSet.Side;
 import dev.slicerelay.ledger.window.SliceView;
-import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import org.roaringbitmap.ArrayContainer;
 import org.roaringbitmap.Container;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RunContainer;
 
 /**
- * The rows of each office among {@value SliceView#RANGE_ROW_COUNT} consecutive row ids of one table, at one horizon. It also
- * has the rows' hashes if they are in several slices on average. Immutable.
+ * The rows of each office among {@value SliceView#RANGE_ROW_COUNT} consecutive row ids of one table, each row at a horizon since
+ * the start of the scan. It also has the rows' hashes if they are in several slices on average. Immutable.
  */
 final class SharedRange {
-    private static final int CONTAINER_OVERHEAD_BYTES = 48;
+    private static final int CONTAINER_OVERHEAD_BYTES = 64;
+
+    /** The key of the rows that all offices have. */
+    private static final int ALL_SLOTS = -1;
 
     private final int firstRow;
     private final int slotLimit;
-    private final @Nullable Container[] rowsBySlot;
+    private final Int2ObjectOpenHashMap<Container> rowsBySlot = new Int2ObjectOpenHashMap<>();
     private final int[] buckets;
     private final long[] hashes;
     private final long byteCount;
 
-    /** Reads the range that starts at {@code firstRow} at the store's head, which the pin of {@code view} keeps readable. */
-    SharedRange(SliceView view, int table, int firstRow) {
+    /** {@code parts} are a result of {@link SliceView#readStoredRange}, whose images the pin of {@code view} keeps readable. */
+    SharedRange(SliceView view, int table, int firstRow, List<ChangeSet> parts) {
         this.firstRow = firstRow;
-        SliceView.StoredRange stored = view.readStoredRange(table, firstRow);
-        slotLimit = stored.slotLimit();
-        rowsBySlot = invertSets(stored);
+        slotLimit = parts.getFirst().getSlotLimit();
         long memberCount = 0;
-        long containerBytes = 0;
-        for (int slot = 0; slot < rowsBySlot.length; slot++) {
-            Container rows = rowsBySlot[slot];
-            if (rows != null) {
-                rows = rows.runOptimize();
-                rows.trim();
-                rowsBySlot[slot] = rows;
-                memberCount += slot < slotLimit ? rows.getCardinality() : 0;
-                containerBytes += (long) CONTAINER_OVERHEAD_BYTES + rows.getSizeInBytes();
+        int rowCount = 0;
+        for (ChangeSet part : parts) {
+            for (int block = 0; block < part.getBlockCount(); block++) {
+                addBlock(part, block);
             }
+            memberCount += part.countOfficeChanges(0, part.size());
+            rowCount = part.size() == 0 ? rowCount : part.getRow(part.size() - 1) + 1 - firstRow;
         }
-        int hashCount = memberCount < 2L * stored.sets().length ? 0 : stored.sets().length;
+        rowsBySlot.replaceAll((_, rows) -> rows.runOptimize());
+        rowsBySlot.values().forEach(Container::trim);
+        int hashCount = memberCount < 2L * rowCount ? 0 : rowCount;
         buckets = new int[hashCount];
         hashes = new long[hashCount];
-        byteCount = containerBytes
-                + (long) Integer.BYTES * rowsBySlot.length
-                + (long) (Integer.BYTES + Long.BYTES) * hashCount;
+        byteCount = (long) (Integer.BYTES + Long.BYTES) * hashCount
+                + rowsBySlot.values().stream()
+                        .mapToLong(rows -> (long) CONTAINER_OVERHEAD_BYTES + rows.getSizeInBytes())
+                        .sum();
         RowHasher hasher = new RowHasher(view, table, (index, bucket, hash) -> {
             buckets[index] = bucket;
             hashes[index] = hash;
         });
-        long[] emptySet = new long[rowsBySlot.length / Long.SIZE];
-        for (int index = 0; index < hashCount; index++) {
-            if (!Arrays.equals(stored.sets()[index], emptySet)) {
-                hasher.accept(index, stored.addresses()[index]);
+        for (ChangeSet part : parts) {
+            for (int entry = 0; hashCount > 0 && entry < part.size(); entry++) {
+                hasher.accept(part.getRow(entry) - firstRow, part.getNewAddress(entry));
             }
         }
         hasher.flushRows();
     }
 
-    private static @Nullable Container[] invertSets(SliceView.StoredRange stored) {
-        long[][] sets = stored.sets();
-        @Nullable Container[] containers = new Container[Long.SIZE * Math.ceilDiv(stored.slotLimit(), Long.SIZE)];
-        for (int end = 0; end < sets.length; ) {
-            int start = end;
-            while (end < sets.length && Arrays.equals(sets[end], sets[start])) {
-                end++;
-            }
-            long[] words = sets[start];
-            for (int word = 0; word < words.length; word++) {
-                for (long members = words[word]; members != 0; members &= members - 1) {
-                    int slot = word * Long.SIZE + Long.numberOfTrailingZeros(members);
-                    Container rows = Objects.requireNonNullElseGet(containers[slot], ArrayContainer::new);
-                    containers[slot] = end == start + 1 ? rows.add((char) start) : rows.iadd(start, end);
-                }
-            }
+    private void addBlock(ChangeSet part, int block) {
+        int firstEntry = block * ChangeSet.BLOCK_SIZE;
+        int[] offsets = new int[Math.min(ChangeSet.BLOCK_SIZE, part.size() - firstEntry)];
+        for (int bit = 0; bit < offsets.length; bit++) {
+            offsets[bit] = part.getRow(firstEntry + bit) - firstRow;
         }
-        return containers;
+        long commonEntries = part.getCommonEntries(Side.AFTER, block);
+        if (commonEntries != 0) {
+            addRows(ALL_SLOTS, commonEntries, offsets);
+        }
+        part.scanMasks(Side.AFTER, block, ~commonEntries, (slot, mask) -> addRows(slot, mask, offsets));
+    }
+
+    private void addRows(int slot, long mask, int[] offsets) {
+        int first = offsets[Long.numberOfTrailingZeros(mask)];
+        int end = offsets[Long.SIZE - 1 - Long.numberOfLeadingZeros(mask)] + 1;
+        boolean isRun = end - first > 1 && end - first == Long.bitCount(mask);
+        Container rows = rowsBySlot.get(slot);
+        if (rows == null) {
+            rows = isRun && mask == -1L ? new RunContainer() : new ArrayContainer();
+        }
+        if (isRun) {
+            rows = rows.iadd(first, end);
+        }
+        for (long bits = isRun ? 0 : mask; bits != 0; bits &= bits - 1) {
+            rows = rows.add((char) offsets[Long.numberOfTrailingZeros(bits)]);
+        }
+        rowsBySlot.put(slot, rows);
     }
 
     long getByteCount() {
@@ -90,9 +102,11 @@ final class SharedRange {
 
     /** Returns the ids of the office's rows, in a bitmap that the caller owns. */
     RoaringBitmap copyRows(int slot) {
+        Container rows = rowsBySlot
+                .getOrDefault(slot, new ArrayContainer())
+                .or(rowsBySlot.getOrDefault(ALL_SLOTS, new ArrayContainer()));
         RoaringBitmap copy = new RoaringBitmap();
-        Container rows = rowsBySlot[slot];
-        if (rows != null) {
+        if (!rows.isEmpty()) {
             copy.append((char) (firstRow / SliceView.RANGE_ROW_COUNT), rows.clone());
         }
         return copy;

@@ -1,6 +1,8 @@
 package dev.slicerelay.ledger.compare;
 
+import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.ledger.window.SliceView;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +16,9 @@ public final class SharedScan {
     /** Two reconciliations. */
     private static final int UNSHARED_SCAN_COUNT = 4;
 
+    /** A range of rows that each have their own thousands of offices is not worth its memory. */
+    private static final long MAX_RANGE_BYTES = 32 << 20;
+
     private final long maxByteCount;
     private final long startHorizon;
     private final long startNanos;
@@ -21,7 +26,7 @@ public final class SharedScan {
     private final Map<Integer, Integer> scanCounts = new ConcurrentHashMap<>();
     private final AtomicLong byteCount = new AtomicLong();
 
-    /** An entry is empty while a thread reads its range. Other threads scan those rows themselves instead of waiting. */
+    /** An entry is empty while a thread reads its range, and if that is too large. Other threads scan those rows themselves instead of waiting. */
     private final Map<RangeKey, Optional<SharedRange>> ranges = new ConcurrentHashMap<>();
 
     private record RangeKey(int table, int firstRow) {}
@@ -54,9 +59,12 @@ public final class SharedScan {
     Optional<SharedRange> findRange(SliceView view, int table, int firstRow) {
         RangeKey key = new RangeKey(table, firstRow);
         if (byteCount.get() < maxByteCount && ranges.putIfAbsent(key, Optional.empty()) == null) {
-            SharedRange range = new SharedRange(view, table, firstRow);
-            byteCount.addAndGet(range.getByteCount());
-            ranges.put(key, Optional.of(range));
+            List<ChangeSet> parts = view.readStoredRange(table, firstRow, MAX_RANGE_BYTES);
+            if (!parts.isEmpty()) {
+                SharedRange range = new SharedRange(view, table, firstRow, parts);
+                byteCount.addAndGet(range.getByteCount());
+                ranges.put(key, Optional.of(range));
+            }
         }
         return ranges.getOrDefault(key, Optional.empty());
     }

@@ -7,13 +7,13 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -137,14 +137,22 @@ public final class MembershipRecorder {
         }
     }
 
-    private static int[] listRanks(LongArrayList mask) {
-        IntArrayList ranks = new IntArrayList();
+    private static RoaringBitmap toRanks(LongArrayList mask) {
+        int wordCount = (int) mask.getLong(mask.size() - 2) + 1;
+        if (mask.size() >= wordCount) {
+            long[] words = new long[wordCount];
+            for (int index = 0; index < mask.size(); index += 2) {
+                words[(int) mask.getLong(index)] = mask.getLong(index + 1);
+            }
+            return BitSetUtil.bitmapOf(words);
+        }
+        RoaringBitmap ranks = new RoaringBitmap();
         for (int index = 0; index < mask.size(); index += 2) {
             for (long bits = mask.getLong(index + 1); bits != 0; bits &= bits - 1) {
                 ranks.add((int) mask.getLong(index) * Long.SIZE + Long.numberOfTrailingZeros(bits));
             }
         }
-        return ranks.toIntArray();
+        return ranks;
     }
 
     private void flushGroup(long horizon) {
@@ -166,19 +174,19 @@ public final class MembershipRecorder {
         SegmentBuffer buffer = log.prepareBuffer();
         LoggedRows logged = LoggedRows.encodeRows(tableId, rows).mapValues(buffer::storeValue);
         officesByMask.forEach((mask, offices) -> {
-            int[] ranks = listRanks(mask);
-            LogValue selection = ranks.length == rows.size()
+            RoaringBitmap ranks = toRanks(mask);
+            LogValue selection = ranks.getCardinality() == rows.size()
                     ? null
                     : buffer.storeValue(new LogValue.Inline(IntSetCodec.encodeSet(ranks)));
-            buffer.appendEntry(new OfficeSet(offices), new LogEntry(horizon, ranks.length, logged, selection));
+            buffer.appendEntry(
+                    new OfficeSet(offices), new LogEntry(horizon, ranks.getCardinality(), logged, selection));
         });
     }
 
     private void appendSplitRows(long horizon, Map<LongArrayList, RoaringBitmap> officesByMask) {
         RoaringBitmap[] officesByRank = new RoaringBitmap[rows.size()];
         Arrays.setAll(officesByRank, _ -> new RoaringBitmap());
-        officesByMask.forEach(
-                (mask, offices) -> Arrays.stream(listRanks(mask)).forEach(rank -> officesByRank[rank].or(offices)));
+        officesByMask.forEach((mask, offices) -> toRanks(mask).forEach((int rank) -> officesByRank[rank].or(offices)));
         Map<OfficeSet, List<LoggedRows.MovedRow>> rowsByOffices = new LinkedHashMap<>();
         for (int rank = 0; rank < officesByRank.length; rank++) {
             rowsByOffices

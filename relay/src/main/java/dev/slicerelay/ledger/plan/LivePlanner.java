@@ -2,7 +2,6 @@ package dev.slicerelay.ledger.plan;
 
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
-import dev.slicerelay.closure.ChangeCursor;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
@@ -91,22 +90,19 @@ public final class LivePlanner {
 
     /** Lists the office's entries in the order of their batches, and returns their number. */
     private int collectRows(RecentChanges changes, LiveRow[] rows, long[] keys) {
-        int count = 0;
-        for (Batch batch : changes.getBatches()) {
-            ChangeCursor cursor = new ChangeCursor(batch.getChanges(), changes.getSlot());
-            for (; cursor.hasEntry(); cursor.moveToNext()) {
-                LiveRow row = findRow(batch, cursor.getEntry());
-                if (row != null) {
-                    keys[count] = ((long) row.table() << TABLE_SHIFT)
-                            | ((long) row.row() << ROW_SHIFT)
-                            | ((long) count << INDEX_SHIFT)
-                            | (cursor.hadRow() ? HAD_ROW : 0)
-                            | (cursor.hasRow() ? HAS_ROW : 0);
-                    rows[count++] = row;
-                }
+        int[] count = {0};
+        changes.scanEntries((batch, entry, hadRow, hasRow) -> {
+            LiveRow row = findRow(batch, entry);
+            if (row != null) {
+                keys[count[0]] = ((long) row.table() << TABLE_SHIFT)
+                        | ((long) row.row() << ROW_SHIFT)
+                        | ((long) count[0] << INDEX_SHIFT)
+                        | (hadRow ? HAD_ROW : 0)
+                        | (hasRow ? HAS_ROW : 0);
+                rows[count[0]++] = row;
             }
-        }
-        return count;
+        });
+        return count[0];
     }
 
     private static LiveRow getRow(LiveRow[] rows, long key) {

@@ -1,9 +1,12 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.closure.ChangeCursor;
+import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.model.Position;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,6 +18,11 @@ public final class RecentChanges implements AutoCloseable {
     private final BatchWindow.Pin pin;
     private final int slot;
     private final List<Batch> batches = new ArrayList<>();
+
+    /** The result of {@link ChangeSet#listEntries} for each of {@link #batches}, and the end of each. */
+    private final IntArrayList listedEntries = new IntArrayList();
+
+    private final IntArrayList listedEntryBounds = IntArrayList.of(0);
     private final Position end;
 
     private long entryCount;
@@ -33,9 +41,9 @@ public final class RecentChanges implements AutoCloseable {
         for (Batch batch = last.getNext();
                 batch != null && batch.getPosition().horizon() <= endHorizon;
                 batch = batch.getNext()) {
-            int count = batch.getChanges().countEntries(slot);
-
+            int count = batch.getChanges().listEntries(slot, listedEntries);
             if (count > 0) {
+                listedEntryBounds.add(listedEntries.size());
                 batches.add(batch);
             }
             entryCount += count;
@@ -77,9 +85,30 @@ public final class RecentChanges implements AutoCloseable {
         return maxBatchEntryCount;
     }
 
-    /** Returns the batches that have entries for the office. */
-    List<Batch> getBatches() {
-        return batches;
+    /** Receives an entry, and whether the office has its row before and after the batch. */
+    @FunctionalInterface
+    interface EntryConsumer {
+        void accept(Batch batch, int entry, boolean hadRow, boolean hasRow);
+    }
+
+    /** Visits the office's entries in the order of their batches. */
+    void scanEntries(EntryConsumer consumer) {
+        for (int index = 0; index < batches.size(); index++) {
+            Batch batch = batches.get(index);
+            int start = listedEntryBounds.getInt(index);
+            int limit = listedEntryBounds.getInt(index + 1);
+            for (int rank = start; rank < limit; rank++) {
+                int listed = listedEntries.getInt(rank);
+                consumer.accept(batch, listed >>> 2, (listed & 1) != 0, (listed & 2) != 0);
+            }
+            if (start == limit) {
+                for (ChangeCursor cursor = new ChangeCursor(batch.getChanges(), slot);
+                        cursor.hasEntry();
+                        cursor.moveToNext()) {
+                    consumer.accept(batch, cursor.getEntry(), cursor.hadRow(), cursor.hasRow());
+                }
+            }
+        }
     }
 
     /** Returns false if the office needs a catch-up or a reconciliation instead. */

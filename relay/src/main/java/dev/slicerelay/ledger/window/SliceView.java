@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger.window;
 
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.RowRangeReader;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Position;
@@ -9,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
@@ -48,10 +51,6 @@ public final class SliceView implements AutoCloseable {
     private @Nullable SliceSnapshot snapshot;
 
     private record Overlay(RoaringBitmap rows, Int2LongOpenHashMap addresses) {}
-
-    /** The slot bitmap and the address of consecutive row ids. Rows with one set share its bitmap. */
-    @SuppressWarnings("ArrayRecordComponent")
-    public record StoredRange(long[][] sets, long[] addresses, int slotLimit) {}
 
     public SliceView(
             Slices slices,
@@ -205,22 +204,23 @@ public final class SliceView implements AutoCloseable {
         return getOverlay(table).rows();
     }
 
-    /** Reads the range that starts at {@code firstRow} for all offices, and at the head instead of the view's horizon. */
-    public StoredRange readStoredRange(int table, int firstRow) {
-        return readStore(() -> {
-            long[][] sets = new long[Math.min(RANGE_ROW_COUNT, slices.getRowLimit(table) - firstRow)][];
-            long[] addresses = new long[sets.length];
-            Int2ObjectOpenHashMap<long[]> bitmaps = new Int2ObjectOpenHashMap<>();
-            Arrays.setAll(
-                    sets,
-                    index -> bitmaps.computeIfAbsent(slices.getSet(table, firstRow + index), (int set) -> {
-                        long[] words = new long[Math.ceilDiv(slices.getSlotLimit(), Long.SIZE)];
-                        slices.getSets().copyWords(set, words);
-                        return words;
-                    }));
-            Arrays.setAll(addresses, index -> slices.getAddress(table, firstRow + index));
-            return new StoredRange(sets, addresses, slices.getSlotLimit());
-        });
+    /**
+     * Reads the range that starts at {@code firstRow} for all offices, in parts, and each at the head instead of the view's horizon.
+     * Returns no part if they would exceed {@code maxByteCount}.
+     */
+    public List<ChangeSet> readStoredRange(int table, int firstRow, long maxByteCount) {
+        RowRangeReader reader = new RowRangeReader(slices);
+        List<ChangeSet> parts = new ArrayList<>();
+        int endRow = firstRow + readStore(() -> Math.min(RANGE_ROW_COUNT, slices.getRowLimit(table) - firstRow));
+        long byteCount = 0;
+        for (int row = firstRow; row < endRow && byteCount <= maxByteCount; ) {
+            int fromRow = row;
+            int toRow = fromRow + Math.min(endRow - fromRow, readStore(reader::getMaxRangeLength));
+            parts.add(readStore(() -> reader.readRange(table, fromRow, toRow)));
+            byteCount += parts.getLast().getByteCount();
+            row = toRow;
+        }
+        return byteCount <= maxByteCount ? parts : List.of();
     }
 
     /** Returns the row id of each of {@code keys}, or {@link Slices#NOT_FOUND} for one outside the slice. */

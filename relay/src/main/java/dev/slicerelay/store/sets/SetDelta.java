@@ -228,6 +228,10 @@ public final class SetDelta {
         if (oldSet == newSet || Math.min(oldSet, newSet) < FIRST_STORED_SET) {
             return oldSet == newSet;
         }
+        // Without unions, the members of a set determine its encoding, and that is short.
+        if (!sets.keepsUnions()) {
+            return sets.hasEqualContent(oldSet, newSet);
+        }
         compareSets(oldSet, newSet, false);
         return !hasChanges();
     }

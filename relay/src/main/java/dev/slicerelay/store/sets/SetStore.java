@@ -52,6 +52,8 @@ public final class SetStore implements OfficeSets {
     private final RetirementQueue retired;
     private final Scalar wordCount;
     private final BlockAllocator reclaimer;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final IntArrayList drainedSets = new IntArrayList();
     private final IntArrayList releasedParts = new IntArrayList();
     private long reclaimCount;
 
@@ -293,6 +295,24 @@ public final class SetStore implements OfficeSets {
         return difference == 0;
     }
 
+    /** Returns whether two stored sets have the same encoding. */
+    boolean hasEqualContent(int set, int otherSet) {
+        int descriptor = getDescriptor(set);
+        if (descriptor != getDescriptor(otherSet)) {
+            return false;
+        }
+        ByteBuffer chunk = heap.getChunk(set - FIRST_STORED_SET);
+        ByteBuffer otherChunk = heap.getChunk(otherSet - FIRST_STORED_SET);
+        int offset = BlockHeap.getOffset(chunk, set - FIRST_STORED_SET) + HEADER_BYTES;
+        int otherOffset = BlockHeap.getOffset(otherChunk, otherSet - FIRST_STORED_SET) + HEADER_BYTES;
+        long difference = 0;
+        for (int index = 0; index < getContentLength(descriptor) && difference == 0; index++) {
+            difference =
+                    chunk.getLong(offset + index * Long.BYTES) ^ otherChunk.getLong(otherOffset + index * Long.BYTES);
+        }
+        return difference == 0;
+    }
+
     /** Stores a set with this encoding, which the caller must {@link #retainSet retain}. */
     int createSet(int descriptor, long[] content, BlockAllocator allocator) {
         int block = allocator.allocateBlock(getByteCount(descriptor));
@@ -372,7 +392,15 @@ public final class SetStore implements OfficeSets {
         long maxCount =
                 keepsUnions() ? MIN_RECLAIMED_SET_COUNT + retiredCount / RECLAIMED_FRACTION_DIVISOR : Long.MAX_VALUE;
         retiredCount = Math.max(0, retiredCount - maxCount);
-        retired.drainItems(Long.MAX_VALUE, maxCount, set -> reclaimSet((int) set));
+        for (long remaining = maxCount; remaining > 0; remaining -= Prefetcher.GROUP_SIZE) {
+            drainedSets.clear();
+            retired.drainItems(Long.MAX_VALUE, Prefetcher.GROUP_SIZE, set -> drainedSets.add((int) set));
+            if (drainedSets.isEmpty()) {
+                return;
+            }
+            heap.prefetchBlocks(prefetcher.startAt(drainedSets.elements(), 0, drainedSets.size()), FIRST_STORED_SET, 1);
+            drainedSets.forEach(this::reclaimSet);
+        }
     }
 
     /** A retired set may have been retained again since, and its block may be in the queue several times. */

@@ -36,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -59,9 +60,27 @@ class MovePlanPropertyTest {
         try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), PriceListModel.DEFINITION)) {
             sliceStore.commitBatch(new Position(1, 1, 1));
             // The large database has batches that several threads index and sort.
-            new Scenario(sliceStore, new SplittableRandom(seed), seed % 12 == 0 ? 12_000 : 400, directory)
-                    .runBatches(seed % 12 == 0 ? 12 : 40);
+            SplittableRandom random = new SplittableRandom(seed);
+            Scenario scenario = new Scenario(sliceStore, random, seed % 12 == 0 ? 12_000 : 400, directory);
+            scenario.runBatches(seed % 12 == 0 ? 12 : 40);
+            assertThat(scenario.sharedRowCount).isPositive();
         }
+    }
+
+    /** The few rows change often, so a delivery merges several versions of most. */
+    @Test
+    void smallLiveDeliveriesHaveExactlyTheDifferenceOfEachSlice() throws IOException {
+        int liveRowCount = 0;
+        for (long seed = 0; seed < 12; seed++) {
+            Path seedDirectory = directory.resolve(Long.toString(seed));
+            try (SliceStore sliceStore = SliceStore.create(seedDirectory.resolve("store"), PriceListModel.DEFINITION)) {
+                sliceStore.commitBatch(new Position(1, 1, 1));
+                Scenario scenario = new Scenario(sliceStore, new SplittableRandom(seed), 12, seedDirectory);
+                scenario.runBatches(100);
+                liveRowCount += scenario.liveRowCount;
+            }
+        }
+        assertThat(liveRowCount).isGreaterThan(1000);
     }
 
     private static final class Scenario {
@@ -77,6 +96,7 @@ class MovePlanPropertyTest {
         private int movedList;
         private long nanos;
         private int sharedRowCount;
+        private int liveRowCount;
 
         Scenario(SliceStore sliceStore, SplittableRandom random, int keyCount, Path directory) throws IOException {
             this.sliceStore = sliceStore;
@@ -114,7 +134,6 @@ class MovePlanPropertyTest {
                     }
                 }
             }
-            assertThat(sharedRowCount).isPositive();
             pins.values().forEach(SliceView::close);
             IntStream.range(0, 3).forEach(_ -> commitBatch());
             assertThat(ledger.getSharedRows().getByteCount()).isZero();
@@ -196,6 +215,7 @@ class MovePlanPropertyTest {
                                 .orElseGet(() -> encodeEntries(group, firstRow, maxBytes)),
                         keys);
             }
+            liveRowCount += group instanceof LiveGroup ? keys.size() : 0;
             if (group instanceof SelectedGroup) {
                 assertThat(keys.stream().mapToLong(TableKey::id).toArray()).isSorted();
                 sharedRowCount += keys.size();
