@@ -18,7 +18,7 @@ import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.plan.RecentChanges;
 import dev.slicerelay.ledger.plan.SharedRowStore;
-import dev.slicerelay.ledger.plan.TableIndexes;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.DifferenceSink;

@@ -1,7 +1,7 @@
 package dev.slicerelay.ledger.compare;
 
 import dev.slicerelay.closure.Slices;
-import dev.slicerelay.ledger.plan.TableIndexes;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.LedgerOptions;
@@ -98,7 +98,7 @@ public final class DigestMaintainer {
         lock.lock();
         try {
             task.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | InternalError | OutOfMemoryError e) {
             // The store was closed or has changed its schema, or it has recorded a damaged row by itself.
             LOG.debug("Discarding the digests of the slices", e);
             closeDigests();
@@ -109,7 +109,7 @@ public final class DigestMaintainer {
 
     private void runStep() {
         long nowNanos = options.nanoClock().getAsLong();
-        if (digests == null && !isSchemaObsolete.getAsBoolean()) {
+        if (digests == null && isRequested && !isSchemaObsolete.getAsBoolean()) {
             digests = new SliceDigests(slices, schema, tableIndexes, window, options.groupRowCount());
             startNanos = nowNanos;
         }
@@ -161,7 +161,7 @@ public final class DigestMaintainer {
             Optional<long[]> result = current.computeDigests(view);
             current.getPin().suspend();
             return result.filter(_ -> !isSchemaObsolete.getAsBoolean());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             closeDigests();
             throw e;
         } finally {

@@ -6,7 +6,7 @@ import dev.slicerelay.closure.ChangeCursor;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.RowRangeReader;
 import dev.slicerelay.closure.Slices;
-import dev.slicerelay.ledger.plan.TableIndexes;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.SliceView;

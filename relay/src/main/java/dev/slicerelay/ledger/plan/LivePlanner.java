@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.ledger.window.TableIndexes;
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
 import dev.slicerelay.closure.Slices;
@@ -24,6 +25,10 @@ public final class LivePlanner {
     /** A relay that has fallen behind by ten seconds of 12,000 changes a second still decodes each row once. */
     private static final int MAX_CACHED_ROW_COUNT = 1 << 17;
 
+    /** A smaller fleet is less likely to fall behind, and shares less. */
+    private static final int CACHED_ROWS_PER_OFFICE = 32;
+
+    private static final int MIN_CACHED_ROW_COUNT = 1 << 11;
     private static final int MAX_GROUPS_OF_ENTRIES = 8;
 
     /** A batch with a larger fraction of a group for the office is worth {@link SharedRows}, which share whole chunks. */
@@ -42,18 +47,17 @@ public final class LivePlanner {
     private final RowImages images;
     private final TableIndexes tableIndexes;
     private final int groupRowCount;
+    private final int maxCachedRowCount;
 
     /** A ring by {@link LiveRow#sequence}. Its elements are immutable, so a race at worst decodes a row twice. */
-    private final @Nullable LiveRow[] cachedRows;
+    private volatile @Nullable LiveRow[] cachedRows = new LiveRow[1];
 
     public LivePlanner(Schema schema, RowImages images, TableIndexes tableIndexes, LedgerOptions options) {
         this.schema = schema;
         this.images = images;
         this.tableIndexes = tableIndexes;
         groupRowCount = options.groupRowCount();
-        cachedRows = new LiveRow
-                [Integer.highestOneBit(
-                        Math.clamp(options.getCacheBytes() / (2L * LiveRow.MAX_IMAGE_BYTES), 1, MAX_CACHED_ROW_COUNT))];
+        maxCachedRowCount = Math.clamp(options.getCacheBytes() / (2L * LiveRow.MAX_IMAGE_BYTES), 1, MAX_CACHED_ROW_COUNT);
     }
 
     public boolean canPlan(RecentChanges changes) {
@@ -112,8 +116,8 @@ public final class LivePlanner {
     /** Returns null for a row of a table that offices do not have. */
     private @Nullable LiveRow findRow(Batch batch, int entry) {
         long sequence = batch.getFirstSequence() + entry;
-        int index = (int) sequence & (cachedRows.length - 1);
-        LiveRow row = cachedRows[index];
+        @Nullable LiveRow[] ring = cachedRows;
+        LiveRow row = ring[(int) sequence & (ring.length - 1)];
         if (row != null && row.sequence() == sequence) {
             return row;
         }
@@ -122,7 +126,14 @@ public final class LivePlanner {
             return null;
         }
         row = LiveRow.decodeEntry(batch, entry, schema, table, images);
-        cachedRows[index] = row;
+        int length = Integer.highestOneBit(Math.min(
+                maxCachedRowCount,
+                Math.max(MIN_CACHED_ROW_COUNT, CACHED_ROWS_PER_OFFICE * batch.getChanges().getSlotLimit())));
+        if (ring.length < length) {
+            ring = new LiveRow[length];
+            cachedRows = ring;
+        }
+        ring[(int) sequence & (ring.length - 1)] = row;
         return row;
     }
 

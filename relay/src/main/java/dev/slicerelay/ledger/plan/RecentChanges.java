@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.closure.ChangeCursor;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.closure.RandomDefinitions;
 import dev.slicerelay.closure.SliceStore;
-import dev.slicerelay.ledger.plan.TableIndexes;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Hashing;

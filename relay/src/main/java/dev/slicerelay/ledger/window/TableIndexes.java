@@ -1,4 +1,4 @@
-package dev.slicerelay.ledger.plan;
+package dev.slicerelay.ledger.window;
 
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Schema;
