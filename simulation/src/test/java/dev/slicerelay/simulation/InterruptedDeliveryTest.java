@@ -18,12 +18,12 @@ class InterruptedDeliveryTest {
     @Test
     void inlineDeliveryPinsNoImagesAfterItsSessionEnds(@TempDir Path directory) throws IOException {
         int checkedSeedCount = 0;
-        for (long seed = 0; seed < 20; seed++) {
+        for (long seed = 0; seed < 400; seed++) {
             Environment environment = new Environment(seed);
             environment.stopFaults();
             ModelSource source = new ModelSource(environment, 4, 40);
             SimulatedRelay relay = new SimulatedRelay(environment, source, "relay", directory.resolve("relay" + seed));
-            if (relay.deliveryOptions.inlineEntryCount() == DeliveryOptions.DEFAULT.inlineEntryCount()) {
+            if (deliversInline(relay)) {
                 relay.startIfStopped();
                 try (Replica replica = relay.getInstance().replica()) {
                     interruptDelivery(
@@ -35,7 +35,16 @@ class InterruptedDeliveryTest {
                 checkedSeedCount++;
             }
         }
-        assertThat(checkedSeedCount).isPositive();
+        assertThat(checkedSeedCount).isGreaterThanOrEqualTo(5);
+    }
+
+    /** A batch that exceeds the window makes a delivery a catch-up, and tiny chunks or turns make it resumable. */
+    private static boolean deliversInline(SimulatedRelay relay) {
+        DeliveryOptions options = relay.deliveryOptions;
+        return options.inlineEntryCount() == DeliveryOptions.DEFAULT.inlineEntryCount()
+                && options.turnBytes() == DeliveryOptions.DEFAULT.turnBytes()
+                && options.chunkBytes() == DeliveryOptions.DEFAULT.chunkBytes()
+                && relay.ledgerOptions.memoryBytes() > SimulatedRelay.MIN_MEMORY_BYTES;
     }
 
     /** Sends a delivery to an office that has stopped reading, and waits for the silence timeout and the window retention. */

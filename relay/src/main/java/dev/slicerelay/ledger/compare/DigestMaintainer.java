@@ -1,11 +1,11 @@
 package dev.slicerelay.ledger.compare;
 
 import dev.slicerelay.closure.Slices;
-import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.model.Schema;
 import java.time.Duration;
 import java.util.Optional;

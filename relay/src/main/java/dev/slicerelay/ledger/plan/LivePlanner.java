@@ -1,12 +1,12 @@
 package dev.slicerelay.ledger.plan;
 
-import dev.slicerelay.ledger.window.TableIndexes;
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
@@ -57,7 +57,8 @@ public final class LivePlanner {
         this.images = images;
         this.tableIndexes = tableIndexes;
         groupRowCount = options.groupRowCount();
-        maxCachedRowCount = Math.clamp(options.getCacheBytes() / (2L * LiveRow.MAX_IMAGE_BYTES), 1, MAX_CACHED_ROW_COUNT);
+        maxCachedRowCount =
+                Math.clamp(options.getCacheBytes() / (2L * LiveRow.MAX_IMAGE_BYTES), 1, MAX_CACHED_ROW_COUNT);
     }
 
     public boolean canPlan(RecentChanges changes) {
@@ -128,7 +129,9 @@ public final class LivePlanner {
         row = LiveRow.decodeEntry(batch, entry, schema, table, images);
         int length = Integer.highestOneBit(Math.min(
                 maxCachedRowCount,
-                Math.max(MIN_CACHED_ROW_COUNT, CACHED_ROWS_PER_OFFICE * batch.getChanges().getSlotLimit())));
+                Math.max(
+                        MIN_CACHED_ROW_COUNT,
+                        CACHED_ROWS_PER_OFFICE * batch.getChanges().getSlotLimit())));
         if (ring.length < length) {
             ring = new LiveRow[length];
             cachedRows = ring;

@@ -1,11 +1,11 @@
 package dev.slicerelay.ledger.plan;
 
-import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.closure.ChangeCursor;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.model.Position;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
