@@ -46,6 +46,19 @@ products by list would have written and read 200 MB more. But a loss needs only 
 chunk of 4,096, by the rowid of the first price that references them, which the sorted entries of `price (product_id)` already hold. That costs a byte of
 memory for each row, and 0.5 CPU-s for the load.
 
+With a uuid in every key, in one run each, and with direct page writes and pages of 1 KiB. The bytes of 0.3.0 include its checkpoint.
+
+| MB written | 0.3.0 | Arrival order |
+|---|---|---|
+| First load, without the sort file | 2,220 | 1,095 |
+| Its sort file | 2,660 | 1,120 |
+| Gain | 2,203 | 486 |
+| Loss of that list | 1,930 | 353 |
+| Loss of a list of the first load | 1,741 | 669 |
+
+The gain took 4.1 CPU-s under a profiler, against 7.8 s without one. Such a load is not clustered, since its prices arrive in the order of their uuids and not
+by list.
+
 ## Costs
 
 | | 0.3.0 | Arrival order |
