@@ -236,6 +236,7 @@ class HistoryTest {
                 boolean isSuperseded = Installation.readHistory(source).supersedesPosition(lost);
                 KnownIssue.expectFailure(
                         "An offline office can need a second `accept-history`",
+                        "Expecting value to be true but was false",
                         () -> assertThat(isSuperseded).isTrue());
             }
         }
@@ -360,6 +361,7 @@ class HistoryTest {
                 History history = Installation.readHistory(promoted);
                 KnownIssue.expectFailure(
                         "A switchover that loses no change can need `accept-history`",
+                        "Expecting value to be true but was false",
                         () -> assertThat(history.containsPosition(empty) || history.supersedesPosition(empty))
                                 .isTrue());
             }

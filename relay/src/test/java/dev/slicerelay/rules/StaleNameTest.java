@@ -458,6 +458,7 @@ final class StaleNameTest {
 
         KnownIssue.expectFailure(
                 "A new foreign key on a delivered column has no parents until init",
+                "Expecting value to be false but was true",
                 () -> assertThat(lacksParent).isFalse());
     }
 

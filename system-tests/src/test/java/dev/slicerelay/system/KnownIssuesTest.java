@@ -97,6 +97,7 @@ class KnownIssuesTest {
 
         KnownIssue.expectFailure(
                 "Some large changes exceed 60 seconds",
+                "to be less than: 1M",
                 () -> assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                         .isLessThan(Duration.ofSeconds(60)));
     }
@@ -112,6 +113,9 @@ class KnownIssuesTest {
         if (result.exitStatus() != 0) {
             assertThat(result.stdout() + result.stderr()).contains("Timed out");
         }
-        KnownIssue.expectFailure(title, () -> assertThat(result.exitStatus()).isZero());
+        KnownIssue.expectFailure(
+                title,
+                "expected: 0 but was: 1",
+                () -> assertThat(result.exitStatus()).isZero());
     }
 }

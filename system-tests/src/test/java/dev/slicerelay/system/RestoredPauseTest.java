@@ -136,6 +136,7 @@ class RestoredPauseTest {
                 .asText();
         KnownIssue.expectFailure(
                 "A restore loses a pause that no relay saw",
+                "Expecting actual not to be empty",
                 () -> assertThat(pauseReason).isNotEmpty());
     }
 

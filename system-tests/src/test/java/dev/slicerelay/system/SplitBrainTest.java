@@ -115,6 +115,7 @@ class SplitBrainTest {
 
         KnownIssue.expectFailure(
                 "A writable former primary keeps feeding its offices",
+                "but found [\"former\"]",
                 () -> assertThat(readNames(office, "customer")).doesNotContain("former"));
     }
 

@@ -11,15 +11,23 @@ public final class KnownIssue {
     private KnownIssue() {}
 
     /**
-     * Returns if {@code assertions} throws an {@link AssertionError}, and fails the test if it passes or throws anything else.
+     * Returns if {@code assertions} throws the expected {@link AssertionError}, and fails the test if it passes or throws anything else.
      * The test's set-up belongs before this call, so that its failure fails the test.
      *
      * @param title the issue's title in the README
+     * @param expectedMessage a part of the error's message, in which one space stands for any whitespace
      */
-    public static void expectFailure(String title, Assertions assertions) {
+    public static void expectFailure(String title, String expectedMessage, Assertions assertions) {
         try {
             assertions.run();
-        } catch (AssertionError expected) {
+        } catch (AssertionError e) {
+            String message = String.valueOf(e.getMessage()).replaceAll("\\s+", " ");
+            if (!message.contains(expectedMessage)) {
+                throw new AssertionError(
+                        "the known issue \"" + title + "\" should fail with <" + expectedMessage
+                                + ">, but failed with <" + message + ">",
+                        e);
+            }
             return;
         } catch (Exception e) {
             throw new IllegalStateException(

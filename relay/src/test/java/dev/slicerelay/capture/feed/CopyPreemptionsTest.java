@@ -41,6 +41,7 @@ class CopyPreemptionsTest {
 
         KnownIssue.expectFailure(
                 "A repeated copy delays DDL",
+                "to be less than: 2S",
                 () -> assertThat(lockWaits.getLast()).isLessThan(Duration.ofSeconds(2)));
     }
 }

@@ -170,6 +170,7 @@ class ColumnDependentsTest extends OfficeTestBase {
         List<String> matches = office.queryRows("SELECT rowid FROM search('word')");
         KnownIssue.expectFailure(
                 "A migration leaves some full-text indexes stale",
+                "Expecting empty but was: [\"",
                 () -> assertThat(matches).isEmpty());
     }
 
@@ -461,10 +462,13 @@ class ColumnDependentsTest extends OfficeTestBase {
         }
         List<String> rows = office.queryRows("SELECT id, name FROM report");
         assertThat(rows).isSubsetOf("1|small");
-        KnownIssue.expectFailure("Some views with USING do not follow their column", () -> {
-            assertThat(error).isNull();
-            assertThat(rows).containsExactly("1|small");
-        });
+        KnownIssue.expectFailure(
+                "Some views with USING do not follow their column",
+                engine == Engine.SQLITE ? "USING clause of VIEW report" : "Expecting actual: [] to contain exactly",
+                () -> {
+                    assertThat(error).isNull();
+                    assertThat(rows).containsExactly("1|small");
+                });
     }
 
     @Test

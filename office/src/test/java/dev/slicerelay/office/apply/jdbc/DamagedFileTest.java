@@ -127,6 +127,7 @@ class DamagedFileTest {
         Throwable error = catchThrowable(() -> office.computeDifference(List.of("item|1|apple")));
         KnownIssue.expectFailure(
                 "An audit can overlook a damaged SQLite index",
+                "Expecting actual not to be null",
                 () -> assertThat(error).isNotNull());
     }
 

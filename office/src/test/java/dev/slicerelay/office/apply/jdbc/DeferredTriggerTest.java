@@ -119,6 +119,7 @@ class DeferredTriggerTest {
         List<String> ids = office.queryRows("SELECT id FROM invoice ORDER BY id");
         KnownIssue.expectFailure(
                 "Very large groups of rows stay parked or retained",
+                "Expecting actual: [] to contain exactly",
                 () -> assertThat(ids).containsExactly("-150", "150"));
     }
 

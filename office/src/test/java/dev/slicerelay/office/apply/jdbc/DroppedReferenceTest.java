@@ -45,6 +45,7 @@ class DroppedReferenceTest extends OfficeTestBase {
 
         KnownIssue.expectFailure(
                 "A child whose key includes a renumbered reference can get another parent",
+                "Expecting actual: [\"1\"]",
                 () -> assertThat(references).containsExactly("2"));
     }
 

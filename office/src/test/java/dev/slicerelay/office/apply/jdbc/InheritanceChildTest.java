@@ -68,6 +68,7 @@ class InheritanceChildTest {
 
         KnownIssue.expectFailure(
                 "A temporary inheritance child delays a migration",
+                "cannot alter temporary tables of other sessions",
                 () -> assertThatCode(() -> office.reconcileRows("item|2|2|5")).doesNotThrowAnyException());
 
         office.executeSql("DROP TABLE draft");

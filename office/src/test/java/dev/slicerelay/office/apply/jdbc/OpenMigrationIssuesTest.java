@@ -43,6 +43,7 @@ class OpenMigrationIssuesTest {
 
         KnownIssue.expectFailure(
                 "A REPEATABLE READ transaction that spans a migration sees old rows under the new schema",
+                "Expecting actual: [\"null\", \"null\"]",
                 () -> assertThat(sizes).containsExactly("1", "2"));
     }
 
@@ -64,6 +65,7 @@ class OpenMigrationIssuesTest {
 
         KnownIssue.expectFailure(
                 "A retained row gets NULL for a reference that its new type cannot hold",
+                "Expecting actual: [\"null\"]",
                 () -> assertThat(references).containsExactly("A"));
     }
 
@@ -84,6 +86,7 @@ class OpenMigrationIssuesTest {
 
         KnownIssue.expectFailure(
                 "A local object stops an office when a key gets a type to which its values cannot be converted",
+                "operator does not exist: date % integer",
                 () -> assertThat(error).isNull());
     }
 

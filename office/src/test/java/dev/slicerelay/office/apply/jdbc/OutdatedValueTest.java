@@ -226,7 +226,9 @@ class OutdatedValueTest extends OfficeTestBase {
         }
         assertThat(rate).isIn("7", "7.25", "725");
         KnownIssue.expectFailure(
-                "A retained key or reference is rounded", () -> assertThat(rate).isIn("7.25", "725"));
+                "A retained key or reference is rounded",
+                "Expecting actual: \"7\" to be in",
+                () -> assertThat(rate).isIn("7.25", "725"));
     }
 
     @ParameterizedTest

@@ -114,6 +114,7 @@ class ReferenceTransferTest extends OfficeTestBase {
 
         KnownIssue.expectFailure(
                 "A swap of referenced values stays retained",
+                "RETAINED team|1",
                 () -> assertThat(office.listExceptions()).isEmpty());
     }
 

@@ -149,6 +149,7 @@ class UnindexedChildTest extends OfficeTestBase {
                     restricted.queryRows("SELECT max(count) FROM scan").getFirst());
             KnownIssue.expectFailure(
                     "Another role's unindexed child table slows removals",
+                    "to be less than: 100L",
                     () -> assertThat(scanCount).isLessThan(100));
         }
     }

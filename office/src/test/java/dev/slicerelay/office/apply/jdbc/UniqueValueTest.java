@@ -121,6 +121,7 @@ class UniqueValueTest extends OfficeTestBase {
 
         KnownIssue.expectFailure(
                 "A PostgreSQL office parks a swap that leaves no temporary value",
+                "[\"PARKED item|1\", \"PARKED item|2\"]",
                 () -> assertThat(office.listExceptions()).isEmpty());
     }
 
