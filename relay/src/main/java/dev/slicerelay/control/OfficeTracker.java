@@ -74,6 +74,14 @@ public final class OfficeTracker {
 
     private static String storeStep(Connection connection, long startHorizon, long endHorizon) throws SQLException {
         State state = readState(connection, startHorizon, endHorizon);
+        if (state.hasGap && state.earlierSnapshot != null) {
+            // Records are missing, so the next catalog state must compare the table.
+            Sql.executeUpdate(
+                    connection,
+                    "UPDATE slicerelay.installation SET pause_revision = pause_revision + 1"
+                            + " WHERE EXISTS (TABLE slicerelay.extensible_horizon)");
+            return state.stamp;
+        }
         if (state.layout == null || state.earlierSnapshot == null || state.earlierHorizon >= state.laterHorizon) {
             return state.stamp;
         }

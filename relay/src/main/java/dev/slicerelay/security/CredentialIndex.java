@@ -64,12 +64,16 @@ final class CredentialIndex {
                 .map(entry -> createCredential(entry, entries));
     }
 
-    /** Returns whether a revocation or a rotation has ended the secret of {@code secretHash}, which is not valid. */
+    /**
+     * Returns whether a revocation or a rotation has ended the secret of {@code secretHash}, which is not valid. A revocation from format 6
+     * has no hashes, and ends every secret of an office that has had no token since.
+     */
     boolean hasEndedSecret(String officeId, String secretHash) {
-        return listEntries(officeId).stream()
+        List<String> hashes = listEntries(officeId).stream()
                 .filter(entry -> entry.hasKind(ControlEntry.TOKEN) || entry.hasKind(ControlEntry.REVOCATION))
-                .anyMatch(entry ->
-                        entry.parseValue(StoredToken.class).listHashes().contains(secretHash));
+                .flatMap(entry -> entry.parseValue(StoredToken.class).listHashes().stream())
+                .toList();
+        return hashes.isEmpty() ? hasRevokedOffice(officeId) : hashes.contains(secretHash);
     }
 
     /** Returns whether all tokens of {@code officeId} were revoked at some time. */

@@ -96,6 +96,8 @@ class ControlUpgradeTest {
         awaitNames(closed);
         runCommand(CURRENT, "token", "reinstate", "--office", "2");
         awaitNames(replaced, "fourth");
+        revoked.start();
+        assertThat(revoked.awaitExit()).isOne();
         createToken(CURRENT, "4");
         assertThat(listTokenFields("id")).containsExactly("1", "2", "3", "5");
     }

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture.feed;
 
+import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Retries;
@@ -90,7 +91,7 @@ final class JournalMaintainer implements AutoCloseable {
                     connection, Sql.getResource(JournalMaintainer.class, "discard-horizons.sql"), retention.toMillis());
         }
         // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
-        Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "prune-horizons.sql"));
+        Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "prune-horizons.sql"), trackUnleasedRecords(connection));
         Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "truncate-segments.sql"));
         Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "record-used-segments.sql"));
         Sql.executeUpdate(
@@ -98,11 +99,27 @@ final class JournalMaintainer implements AutoCloseable {
                 Sql.getResource(JournalMaintainer.class, "rotate-journal.sql"),
                 getRotationIntervalMillis());
         // A restore creates the triggers itself, and fails if they exist. A parallel one may create the marker first.
-        if (Sql.queryOneRow(
-                        connection, Sql.getResource(Horizons.class, "has-restore-marker.sql"), row -> row.getBoolean(1))
-                && !Installation.hasNewOrigin(connection)) {
+        if (!isBeingRestored(connection)) {
             Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "protect-segments.sql"));
         }
+    }
+
+    /**
+     * Returns the horizon up to which the journal can be pruned if no relay leases it. A relay has tracked the offices table up to its
+     * lease. Without one, the records that show a replaced office would otherwise be lost unread.
+     */
+    private static long trackUnleasedRecords(Connection connection) throws SQLException {
+        long horizon = Sql.queryLong(connection, Sql.getResource(JournalMaintainer.class, "find-unleased-horizon.sql"));
+        if (horizon > 0 && !isBeingRestored(connection)) {
+            String _ = OfficeTracker.trackRecords(connection, 0, horizon);
+        }
+        return horizon;
+    }
+
+    private static boolean isBeingRestored(Connection connection) throws SQLException {
+        return !Sql.queryOneRow(
+                        connection, Sql.getResource(Horizons.class, "has-restore-marker.sql"), row -> row.getBoolean(1))
+                || Installation.hasNewOrigin(connection);
     }
 
     /** Leaves the lease in place, so that a restart within the retention resumes from the checkpoint. */

@@ -1,10 +1,9 @@
--- Deletes the horizons before every lease. The journal covers exactly the batches between the remaining ones.
+-- Deletes the horizons before every lease, or else before the parameter. The journal covers exactly the batches between the remaining ones.
 WITH oldest AS (
     SELECT number, catalog_state FROM slicerelay.horizon
-    WHERE number = least(
-        (SELECT max(number) FROM slicerelay.horizon),
+    WHERE number = coalesce(
         (SELECT min(number) FROM slicerelay.journal_lease lease JOIN slicerelay.horizon ON number = lease.horizon
-            WHERE expires_at > now()))
+            WHERE expires_at > now()), ?)
 ), expired_leases AS (
     DELETE FROM slicerelay.journal_lease WHERE expires_at <= now()
 ), unused_states AS (

@@ -33,7 +33,8 @@ class StateTableVacuumTest {
         database.execute("""
                 INSERT INTO slicerelay.horizon (number, epoch, catalog_state)
                 SELECT number + generate_series(1, 4000), epoch, catalog_state FROM slicerelay.horizon""");
-        database.execute(FileOperations.readResource(JournalMaintainer.class, "prune-horizons.sql"));
+        database.execute(FileOperations.readResource(JournalMaintainer.class, "prune-horizons.sql")
+.replace("?", "(SELECT max(number) FROM slicerelay.horizon)"));
     }
 
     private void vacuumTables(int runCount) throws SQLException {
