@@ -4,7 +4,7 @@ ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS active_rules text, 
     ADD COLUMN IF NOT EXISTS activated_definition bigint, ADD COLUMN IF NOT EXISTS pending_definition bigint,
     ADD COLUMN IF NOT EXISTS pending_since timestamptz;
 
--- The latest catalog state at a time when a restore seemed to have dropped a followed foreign key. See RestoreSession.Evidence.
+-- The latest catalog state at a time when a restore seemed to have dropped a followed foreign key.
 ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS restore_seen_at_state bigint,
     ADD COLUMN IF NOT EXISTS restore_pid integer, ADD COLUMN IF NOT EXISTS restore_relation oid;
 

@@ -41,7 +41,6 @@ ALTER TABLE slicerelay.credential
     ADD COLUMN IF NOT EXISTS absent_since timestamptz,
     ADD COLUMN IF NOT EXISTS reinstatement_count bigint NOT NULL DEFAULT 0,
     ADD COLUMN IF NOT EXISTS last_connected_at timestamptz;
--- See create-office-tracking.sql and reinstate-tokens.sql.
 ALTER TABLE slicerelay.credential
     ADD COLUMN IF NOT EXISTS created_snapshot pg_snapshot NOT NULL DEFAULT pg_catalog.pg_current_snapshot(),
     ADD COLUMN IF NOT EXISTS confirmed_horizon bigint;
