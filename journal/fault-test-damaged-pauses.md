@@ -4,4 +4,4 @@ The fault test failed once, with no office state in violation. It had flipped a 
 
 The relay was right. The warning joined those that the test allows after it has damaged a relay's disk, beside the one for saved credentials. No limit, seed or workload changed.
 
-The test no longer allows any of these warnings. The [control log](control-log.md) has replaced the three files, and is saved twice, so that damage to one file loses nothing.
+The test no longer allows any of these warnings. The [control log](control-log.md) has replaced the three files, and is saved three times, so that flipped bits lose nothing.

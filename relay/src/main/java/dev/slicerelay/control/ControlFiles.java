@@ -1,5 +1,6 @@
 package dev.slicerelay.control;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -7,18 +8,17 @@ import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.MalformedDataException;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A relay's durable copy of one installation's control log. Not thread-safe.
  *
- * <p>After a restore of the source it may be the only copy of a revocation, so there are two equal files. Each line has one entry and its
- * checksum, and a read returns the union of all intact lines: an entry is gone only if the same line is damaged in both files.
+ * <p>After a restore of the source it may be the only copy of a revocation, so there are three equal files. Each line has one entry and its
+ * checksum, and a read returns the union of all intact lines: an entry is gone only if the same line is damaged in every file.
  */
 final class ControlFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ControlFiles.class);
@@ -49,44 +49,70 @@ final class ControlFiles {
             String value,
             long firstHorizon) {}
 
+    /** The bytes of a file from {@code start} to before {@code end}. */
+    private record Damage(long start, long end) {
+        Damage intersect(Damage other) {
+            return new Damage(Math.max(start, other.start), Math.min(end, other.end));
+        }
+    }
+
     ControlFiles(Path directory, long installationId) {
         this.directory = directory;
         String name = HexFormat.of().toHexDigits(installationId);
-        files = List.of(directory.resolve(name + "-a.v1"), directory.resolve(name + "-b.v1"));
+        files = Stream.of("-a.v1", "-b.v1", "-c.v1")
+                .map(suffix -> directory.resolve(name + suffix))
+                .toList();
     }
 
-    /** Returns the intact entries, of which several may have one key. The next save rewrites both files. */
+    /** Returns the intact entries, of which several may have one key. The next save rewrites all files. */
     List<ControlEntry> readEntries() {
-        List<ControlEntry> entries = new ArrayList<>();
-        Set<Long> checksums = new HashSet<>();
-        List<String> damagedFiles = new ArrayList<>();
+        Map<Long, ControlEntry> entries = new LinkedHashMap<>();
+        if (files.stream().noneMatch(Files::exists)) {
+            return List.of();
+        }
+        List<Damage> commonDamages = List.of(new Damage(0, Long.MAX_VALUE));
+        boolean isDamaged = false;
         for (Path file : files) {
-            try (BufferedReader reader = new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
-                boolean isIntact = true;
-                for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                    Optional<Long> checksum = findValidChecksum(line);
-                    isIntact &= checksum.isPresent();
-                    if (checksum.isPresent() && checksums.add(checksum.get())) {
-                        entries.add(parseLine(line));
-                    }
-                }
-                if (!isIntact) {
-                    damagedFiles.add(file.toString());
-                }
-            } catch (NoSuchFileException _) {
-                LOG.debug("{} does not exist", file);
-            } catch (IOException | MalformedDataException e) {
-                damagedFiles.add(file + " (" + e + ")");
-            }
+            List<Damage> damages = readFile(file, entries);
+            isDamaged |= !damages.isEmpty();
+            commonDamages = commonDamages.stream()
+                    .flatMap(common -> damages.stream().map(common::intersect))
+                    .filter(common -> common.start < common.end)
+                    .toList();
         }
-        if (damagedFiles.size() == files.size()) {
+        if (!commonDamages.isEmpty()) {
             LOG.warn(
-                    "Both copies of the saved control log are damaged, so only their intact entries apply: {}",
-                    damagedFiles);
-        } else if (!damagedFiles.isEmpty()) {
-            LOG.info("Repairing {} from the other copy of the saved control log", damagedFiles.getFirst());
+                    "All copies of the saved control log have lost the same entries, so only the others apply: {}",
+                    files);
+        } else if (isDamaged) {
+            LOG.info("Repairing the saved control log from the intact lines of {}", files);
         }
-        return entries;
+        return List.copyOf(entries.values());
+    }
+
+    /** Adds the intact entries of {@code file} by checksum, and returns its damaged ranges. */
+    private static List<Damage> readFile(Path file, Map<Long, ControlEntry> entries) {
+        List<Damage> damages = new ArrayList<>();
+        long offset = 0;
+        // One character for each byte, so that offsets agree between the files.
+        try (BufferedReader reader = Files.newBufferedReader(file, ISO_8859_1)) {
+            for (String bytes = reader.readLine(); bytes != null; bytes = reader.readLine()) {
+                String line = new String(bytes.getBytes(ISO_8859_1), UTF_8);
+                long end = offset + bytes.length() + 1;
+                Optional<Long> checksum = findValidChecksum(line);
+                if (checksum.isPresent()) {
+                    entries.computeIfAbsent(checksum.get(), _ -> parseLine(line));
+                } else {
+                    boolean isAdjacent = !damages.isEmpty() && damages.getLast().end == offset;
+                    damages.add(new Damage(isAdjacent ? damages.removeLast().start : offset, end));
+                }
+                offset = end;
+            }
+        } catch (IOException | MalformedDataException e) {
+            LOG.debug("Cannot read {}", file, e);
+            damages.add(new Damage(offset, Long.MAX_VALUE));
+        }
+        return damages;
     }
 
     /** Returns whether a save has failed, or none has followed the read. */

@@ -50,7 +50,7 @@ class ControlStateTest {
     }
 
     @Test
-    void savedEntriesSurviveDamageOfEitherFile(@TempDir Path directory) throws IOException {
+    void savedEntriesSurviveDamageOfAllButOneFile(@TempDir Path directory) throws IOException {
         List<ControlEntry> entries = IntStream.range(0, 20)
                 .mapToObj(index -> createEntry("key \"\n" + index, index))
                 .toList();
@@ -59,11 +59,13 @@ class ControlStateTest {
             ControlFiles files = new ControlFiles(directory, 7);
             files.saveChanges(List.of(), entries.subList(0, 19));
             files.saveChanges(List.of(new ControlState.Change(null, entries.getLast())), entries);
-            Path file = directory.resolve("0000000000000007-" + (random.nextBoolean() ? "a" : "b") + ".v1");
-            byte[] bytes = Files.readAllBytes(file);
-            random.ints(1 + random.nextInt(20), 0, bytes.length)
-                    .forEach(index -> bytes[index] = (byte) random.nextInt());
-            Files.write(file, bytes);
+            for (String name : List.of(random.nextBoolean() ? "a" : "b", "c")) {
+                Path file = directory.resolve("0000000000000007-" + name + ".v1");
+                byte[] bytes = Files.readAllBytes(file);
+                random.ints(1 + random.nextInt(20), 0, bytes.length)
+                        .forEach(index -> bytes[index] = (byte) random.nextInt());
+                Files.write(file, bytes);
+            }
 
             assertThat(new ControlFiles(directory, 7).readEntries()).containsExactlyInAnyOrderElementsOf(entries);
         }

@@ -96,10 +96,23 @@ class ControlUpgradeTest {
         awaitNames(closed);
         runCommand(CURRENT, "token", "reinstate", "--office", "2");
         awaitNames(replaced, "fourth");
-        revoked.start();
-        assertThat(revoked.awaitExit()).isOne();
         createToken(CURRENT, "4");
         assertThat(listTokenFields("id")).containsExactly("1", "2", "3", "5");
+    }
+
+    @Test
+    void officeThatWasRevokedBeforeTheRaiseExits() {
+        fleet.allowWarning("revoked");
+        fleet.startRelay(CURRENT);
+        OfficeProcess office = startOffice("1");
+        runCommand(CURRENT, "wait", "--all");
+        office.stop();
+        runCommand(PREVIOUS, "token", "revoke", "--office", "1");
+        fleet.runInit(CURRENT, RULES).requireSuccess();
+
+        office.start();
+
+        assertThat(office.awaitExit()).isOne();
     }
 
     @ParameterizedTest

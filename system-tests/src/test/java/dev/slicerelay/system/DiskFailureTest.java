@@ -51,7 +51,8 @@ class DiskFailureTest {
         Path disk = relay.getDataDirectory();
         Path backup = disk.resolveSibling("backup");
         SplittableRandom random = new SplittableRandom(1);
-        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK);
+        // Unlike a fault of the fault test, these damage every file.
+        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK + "|All copies of the saved control log");
 
         restartRelayAfter(() -> FileTrees.copyTree(disk, backup));
         restartRelayAfter(

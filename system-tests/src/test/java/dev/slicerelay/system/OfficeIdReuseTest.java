@@ -108,7 +108,8 @@ class OfficeIdReuseTest {
         fixture.allowWarning("journal");
         relay.stop();
         source.execute("DELETE FROM branch WHERE id = 1;" + INSERT_BRANCHES + "('Hull', 1);" + REVEAL_CUSTOMER);
-        source.execute("TRUNCATE slicerelay.journal_0, slicerelay.journal_1, slicerelay.journal_2, slicerelay.journal_3");
+        source.execute(
+                "TRUNCATE slicerelay.journal_0, slicerelay.journal_1, slicerelay.journal_2, slicerelay.journal_3");
 
         relay.start();
 

@@ -1,9 +1,9 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Retries;
+import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -91,7 +91,10 @@ final class JournalMaintainer implements AutoCloseable {
                     connection, Sql.getResource(JournalMaintainer.class, "discard-horizons.sql"), retention.toMillis());
         }
         // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
-        Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "prune-horizons.sql"), trackUnleasedRecords(connection));
+        Sql.executeUpdate(
+                connection,
+                Sql.getResource(JournalMaintainer.class, "prune-horizons.sql"),
+                trackUnleasedRecords(connection));
         Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "truncate-segments.sql"));
         Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "record-used-segments.sql"));
         Sql.executeUpdate(

@@ -34,7 +34,7 @@ class StateTableVacuumTest {
                 INSERT INTO slicerelay.horizon (number, epoch, catalog_state)
                 SELECT number + generate_series(1, 4000), epoch, catalog_state FROM slicerelay.horizon""");
         database.execute(FileOperations.readResource(JournalMaintainer.class, "prune-horizons.sql")
-.replace("?", "(SELECT max(number) FROM slicerelay.horizon)"));
+                .replace("?", "(SELECT max(number) FROM slicerelay.horizon)"));
     }
 
     private void vacuumTables(int runCount) throws SQLException {
