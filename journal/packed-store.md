@@ -38,7 +38,8 @@ Bytes a row with 39 million rows, after the build and then after 5 million chang
 | The same with 386 million rows, and 14 million changes | 11.2, 11.9 | 14.4, 16.8 | 10.9, 16.9 | 25.3, 33.7 |
 
 In the last run, garbage had not reached its limit of a fifth, which adds about 3 bytes. The process had at most 20.4 bytes a row of
-anonymous memory, with the benchmark's own queue of writes and a profiler in its heap.
+anonymous memory, with the benchmark's own queue of writes and a profiler in its heap. A build of 1,004 million rows took 11.2 bytes a
+row of memory and 14.4 of images, and at most 15.3 GiB of anonymous memory. It wrote no checkpoint and applied no change.
 
 | Shape, 39 million rows | Memory, 0.3.0 and now | Disk under load, 0.3.0 and now |
 |---|---|---|
@@ -67,7 +68,7 @@ load took 6.9 s in place of 4.1 s. Lag under a sustained memory limit was not me
 - **Packing every array.** Products' set ids are unlike their neighbors and change often, so their pages were expanded and packed over and
   over. Packing took a tenth of the writer's time. Layers with sets of their own now stay plain.
 - **Sorting a load by uuid.** Each row then reads a block of its own: 3.7 s for a million rows, against 2.1 s in 0.3.0. Large loads of uuid
-  keys now stay in storage order. A move still sorts them, and its first gainer waits 1.4–2.1 s in place of 0.8–1.2 s on one thread.
+  keys now stay in storage order, and take 0.8 s. What that order costs or saves an office was not measured. A move still sorts them, and its first gainer waits 1.4–2.1 s in place of 0.8–1.2 s on one thread.
 - **Estimating from `pg_stats.correlation`.** It is near 0 for a table that was loaded in shuffled batches, although each batch is in order,
   so it was not tried. `plan` samples runs of rows instead.
 
@@ -85,7 +86,9 @@ Three alternating runs with 39 million rows. The newer figures include the inter
 | Median batch of 120 changes, with the maintenance after its publication | 0.7, 0.7, 0.8 ms | 1.0, 1.1, 1.3 ms |
 | First load of 869,000 rows | 0.75, 0.75, 0.78 s | 0.41, 0.48, 0.53 s |
 
-So the build and a backlog are slower, and both speed aims are missed.
+One later pair, with the plain layers, gave 9.4 against 8.4 s for the closure, 204,000 against 223,000 changes/s, and 0.77 against 0.69 ms for a
+batch. A list's move took 0.60–0.73 s against 0.43–0.60 s; most of that difference was in the interned sets. With uuid keys, the closure's build
+takes 19–23 s against 12 s. So the build and a backlog are slower, and both speed aims are missed.
 
 - One of many first loads of 5.4 million rows takes 0.4 s to scan, 0.3 s to sort and 1.5 s to encode, of which zstd is a third. With the
   collector, that is 2.5 CPU-seconds. On a fleet of real machines, before `SlotIndex`, the scan was 42% of a relay's samples, encoding 26% and
