@@ -7,6 +7,24 @@ All figures are from that office, with a writer that commits every 5 ms where on
 Bytes are counted in system calls or at the block device. The slow disk is ext4 on a loop device, whose FUSE file serves one request at a time at
 50 MB/s, with 5 ms for each request that does not continue the last. Its read-ahead is 128 KiB, the office has one core, and the file is evicted first.
 
+## Result
+
+On the fast disk, with the writer and a warm cache. The three offices moved alternately, three gains and three losses each, and ended equal to the source.
+
+| | Previous release | Direct | Staged in the WAL |
+|---|---|---|---|
+| Gain: MB written, with the checkpoint | 622–624 | 161 | 328–331 |
+| Gain: seconds until the commit | 1.74, 1.44, 1.53 | 1.14, 1.06, 1.14 | 2.44, 1.75, 1.56 |
+| Gain: CPU seconds, with the checkpoint | 2.57, 2.03, 2.07 | 1.38, 0.93, 0.99 | 3.04, 3.43, 3.13 |
+| Loss: MB written | 523 | 107 | 216 |
+| Loss: seconds | 1.30, 1.34, 1.22 | 1.02, 0.99, 0.90 | 1.70, 1.72, 1.76 |
+| Longest wait for the write lock | 1.03–1.33 s | 0.008–0.034 s | 0.019–0.079 s |
+| File; its pages and the WAL's in the page cache, MB | 519; 837 | 687; 582 | 688; 751 |
+| Peak resident memory, MiB | 87 | 92 | 104 |
+
+After two of the six staged merges, one local commit took 3.3 and 3.6 s. The office had no checkpoint to do, so the application had run it, most likely while the
+office's pass had released the lock and was opening its connection. The pass now opens it first, which narrows that gap but does not close it.
+
 ## What each change gained
 
 On the slow disk, without a writer unless one is named. Each cell has two moves, or one for the previous release. The bytes alone need 5.5 s.

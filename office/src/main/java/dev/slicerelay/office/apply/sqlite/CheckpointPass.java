@@ -132,15 +132,18 @@ final class CheckpointPass {
             }
         } catch (IOException e) {
             LOG.debug("Cannot prepare the checkpoint of {}", files.getPath(), e);
-        } finally {
-            lock.releaseLock();
         }
         WalCheckpointer.runOrWarn(files, () -> {
             try (SqlSession session = SqliteSessions.openSession(
                     files.getPath().toUri().toString(), "PRAGMA checkpoint_fullfsync = ON")) {
+                // An application that commits before the first round would run the checkpoint, so the connection must
+                // be ready.
+                countFrames(session);
+                lock.releaseLock();
                 runRounds(session);
             }
         });
+        lock.releaseLock();
     }
 
     /** A page transaction bypasses the page cache, and SQLite reads single frames in the order of their pages. */
