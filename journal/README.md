@@ -17,6 +17,9 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Locking a table for a trigger change](trigger-lock.md)
 - [Hiding secrets from pg_read_all_data](source-secrets.md)
 - [Credentials through restores and closures](credential-history.md)
+- [One control log in place of three merges](control-log.md)
+- [Office identity: declared, or else by updates alone](office-identity.md)
+- [A restore or a migration](restore-or-migration.md)
 - [Sharing the source with its other users](source-coexistence.md)
 - [Compiling rules so that they equal PostgreSQL](rules-compiler.md)
 - [Definition changes without a rebuild](definition-changes.md)

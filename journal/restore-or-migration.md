@@ -11,7 +11,7 @@ unseen, and stopped the fleet for a foreign key that was dropped beside an unrel
 | Rule | Result |
 |---|---|
 | Every dropped key waits | Sound, but removing a foreign key is among the most common migrations. Not built. |
-| It waits if it takes a whole table from the offices | Built first. It stopped six system tests, and the fault scenarios have such a step too: an ordinary migration needed a command. |
+| It waits if it takes a whole table from the offices | Built first. It stopped five system tests, and the fault scenarios have such a step too: an ordinary migration needed a command. |
 | ... and its table has no other foreign key | Misses a restore that is killed between two keys of one table, which hashed names scatter. Not built. |
 | **... and no key of the schema has a later name** | `pg_dump --clean` drops keys in the descending order of their names. A later one that remains shows that no restore of the schema has reached this one. |
 
