@@ -41,10 +41,6 @@ public interface DeferredTypes {
         return false;
     }
 
-    /** Returns whether both ends of a foreign key can hold values of their previous type. */
-    default boolean canRestoreReferences() {
-        return true;
-    }
 
     default boolean needsWiderType(Table table, Column column) {
         return false;

@@ -281,9 +281,7 @@ public final class Migration {
             }
             boolean isCompared = local.findIndex(keyColumns, previous.name()) >= 0
                     || schema.listComparedColumns(tableIndex).contains(index);
-            if (isCompared && !dialect.getUserTypes().getDeferredTypes().canRestoreReferences()) {
-                continue;
-            }
+            
             OriginalValues values = new OriginalValues(dialect, tableIndex, index);
             values.saveValues(
                     local,
@@ -291,7 +289,7 @@ public final class Migration {
                     mapping.listKeyColumns().stream()
                             .map(SchemaMapping.ColumnMapping::expression)
                             .toList());
-            if (isCompared) {
+            if (isCompared && statements.hasUntypedColumns()) {
                 int columnIndex = index;
                 unconvertedValues.addOriginalReferences(
                         values, () -> getReferenceChanges().requireParents(tableIndex, columnIndex));

@@ -134,10 +134,6 @@ final class PostgresDeferredTypes implements DeferredTypes {
         return !MoneyText.isMoney(column) && widenedColumns.add(new TableColumn(table, column));
     }
 
-    @Override
-    public boolean canRestoreReferences() {
-        return false;
-    }
 
     @Override
     public boolean needsWiderType(Table table, Column column) {

@@ -134,14 +134,13 @@ public final class UnconvertedValues {
         }
     }
 
-    /** A reference must have its parent's type. */
+    
     private void requestWiderTypes(Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer)
             throws SQLException {
         boolean[] isRequested = new boolean[1];
         for (ConvertedColumn column : columns) {
             BoundTable table = schema.getTable(column.tableIndex());
-            if (!schema.getSchema().listComparedColumns(column.tableIndex()).contains(column.columnIndex())) {
-                scanColumn(
+            scanColumn(
                         column,
                         table,
                         pending,
@@ -150,10 +149,7 @@ public final class UnconvertedValues {
                                 .getDeferredTypes()
                                 .requestWiderType(
                                         table.getTable(),
-                                        table.getTable().columns().get(column.columnIndex())));
-            }
-        }
-        for (OriginalValues values : originals) {
+                                        table.getTable().columns().get(column.columnIndex()))); } for (OriginalValues values : originals) {
             values.findAlteredRows(schema, pending);
             isRequested[0] |= values.requestWiderType(schema);
         }

@@ -47,27 +47,24 @@ class OpenMigrationIssuesTest {
                 () -> assertThat(sizes).containsExactly("1", "2"));
     }
 
-    @Test
-    void retainedRowKeepsAReferenceThatHasNoEquivalent() throws SQLException {
-        office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
-        office.setSchema(TestSchemas.parseSchema("item: id integer", "part: id integer; item_id integer > item.id"));
-        office.reconcileRows("item|1");
-        List<String> references = office.queryRows("SELECT item_id FROM part");
-        assertThat(listWarningKinds()).contains(Warning.Kind.VALUE_NOT_CONVERTED);
-        office.restartOffice();
-        assertThat(listWarningKinds()).contains(Warning.Kind.VALUE_NOT_CONVERTED);
-        office.executeSql("DELETE FROM note");
-        office.retryExceptions();
-        // The interval between two scans for this warning grows with the duration of one.
-        await().pollInSameThread()
-                .atMost(Duration.ofMinutes(2))
-                .until(() -> !listWarningKinds().contains(Warning.Kind.VALUE_NOT_CONVERTED));
+void retainedRowKeepsAReferenceThatHasNoEquivalent() throws SQLException {
+office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
+office.setSchema(TestSchemas.parseSchema("item: id integer", "part: id integer; item_id integer > item.id"));
 
-        KnownIssue.expectFailure(
-                "A retained row gets NULL for a reference that its new type cannot hold",
-                "Expecting actual: [\"null\"]",
-                () -> assertThat(references).containsExactly("A"));
-    }
+office.setOrigins(false, ">1");
+office.reconcileRows("item|1", "part|2|1");
+
+assertThat(office.queryRows("SELECT item_id FROM part ORDER BY id")).containsExactly("A", "1");
+office.restartOffice();
+office.deliverChanges("+item|2", "+part|3|2", "-part|2", "-item|1");
+assertThat(office.queryRows("SELECT item_id FROM part ORDER BY id")).containsExactly("A", "2");
+office.executeSql("DELETE FROM note");
+office.retryExceptions();
+office.retryExceptions();
+assertThat(office.queryRows("SELECT id, pg_typeof(item_id) FROM part")).containsExactly("3|integer");
+assertThat(office.queryRows("SELECT contype FROM pg_constraint WHERE conrelid = 'part'::regclass")).containsExactlyInAnyOrder("p", "f");
+assertThat(listWarningKinds()).isEmpty();
+}
 
     @Test
     void localViewDoesNotStopAKeyWhoseValuesHaveNoEquivalent() throws SQLException {
