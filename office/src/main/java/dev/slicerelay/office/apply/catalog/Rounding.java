@@ -20,11 +20,11 @@ public final class Rounding {
 
     private Rounding() {}
 
-    /** Returns whether a conversion from {@code from} to {@code to} may round a value. */
+    /** Returns whether a conversion from {@code from} to {@code to} may round or clear a value. */
     public static boolean mayRound(Column from, Column to) {
         return switch (to.kind()) {
             case INTEGER -> from.kind() != ValueKind.INTEGER && from.kind() != ValueKind.BOOLEAN;
-            case TEXT -> !to.sqlType().matches("text|character varying(\\(\\d+\\))?");
+            case TEXT -> !to.sqlType().matches("text|character varying(\\(\\d+\\))?") || (to.userType() != null && !to.hasEnumType());
             case PADDED_TEXT, BYTES -> false;
             default -> true;
         };

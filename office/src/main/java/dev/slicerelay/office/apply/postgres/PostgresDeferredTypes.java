@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.postgres;
 
+import java.util.function.UnaryOperator;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MoneyText;
@@ -128,10 +129,10 @@ final class PostgresDeferredTypes implements DeferredTypes {
         }
     }
 
-    /** Money is read through a cast, which an outdated value may fail. */
+    
     @Override
     public boolean requestWiderType(Table table, Column column) {
-        return !MoneyText.isMoney(column) && widenedColumns.add(new TableColumn(table, column));
+        return widenedColumns.add(new TableColumn(table, column));
     }
 
 
@@ -147,13 +148,17 @@ final class PostgresDeferredTypes implements DeferredTypes {
         String commonType = PostgresConversions.selectCommonType(localType, to.sqlType());
         // A delivery writes a boolean as t or f.
         String textCast = to.kind() == ValueKind.BOOLEAN ? "::varchar(1)" : "::text";
+String name = SqlText.quoteName(to.name());
+// The original amounts are restored later, except those that are no numbers.
+UnaryOperator<String> formatValue = conversion -> MoneyText.isMoney(to)
+? conversion + "::" + commonType
+: "coalesce(" + conversion + textCast + ", " + name + "::text)::" + commonType;
         SqlSession.SqlConsumer<String> retype = conversion -> new TableRewrite(dialect)
                 .retypeColumn(
                         table,
                         to.name(),
                         commonType,
-                        "coalesce(" + conversion + textCast + ", " + SqlText.quoteName(to.name()) + "::text)::"
-                                + commonType);
+                        formatValue.apply(conversion));
         if (isConvertible) {
             retype.accept(PostgresConversions.formatConversion(to.name(), to.sqlType()));
         } else {

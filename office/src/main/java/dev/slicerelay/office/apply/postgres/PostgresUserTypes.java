@@ -89,8 +89,13 @@ final class PostgresUserTypes implements UserTypes {
         return name.map(element -> element + type.formatSuffix()).orElse(column.sqlType());
     }
 
-    @Override
-    public void prepareTypes(Schema stored, Schema next) throws SQLException {
+    /** As {@link #getColumnType}, but an enum is text until its labels are final. */
+String getInstalledType(Column column) {
+return column.hasEnumType() ? column.sqlType() : getColumnType(column);
+}
+
+@Override
+public void prepareTypes(Schema stored, Schema next) throws SQLException {
         labelRenames = new EnumMigration(dialect, stored, next)
                 .prepareEnums(new InPlaceRenames(dialect, stored, next).selectRenames());
         enums = new LocalEnums(dialect).readEnums();
@@ -205,9 +210,10 @@ final class PostgresUserTypes implements UserTypes {
         List<ColumnConversion.Target> finalTargets = new ArrayList<>();
         List<ColumnConversion.Target> widerTargets = new ArrayList<>();
         for (MarkedColumn marked : columns) {
-            String type = marked.column().sqlType();
             PostgresConversions conversions = new PostgresConversions(dialect);
-            String rowSource = dialect.readRowSource(marked.table());
+String rowSource = dialect.readRowSource(marked.table());
+String installedType = getInstalledType(marked.column());
+String type = marked.column().userType() != null && conversions.canConvert(rowSource, marked.column().name(), installedType) ? installedType : marked.column().sqlType();
             if (conversions.canConvert(rowSource, marked.column().name(), type)
                     && !conversions.roundsValue(rowSource, marked.column().name(), type)) {
                 finalTargets.add(marked.createTarget(type));

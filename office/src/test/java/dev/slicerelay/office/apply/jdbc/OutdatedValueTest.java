@@ -66,6 +66,7 @@ class OutdatedValueTest extends OfficeTestBase {
             integer                  | -1                     | boolean                   | t          | size
             time without time zone   | 10:00:00.4             | time(0) without time zone | 10:00:00   | size > TIME '9:00'
             numeric(10,2)            | 19.99                  | integer                   | 20         | size / 3 = 6
+            numeric(10,3)            | 9.999                  | money                     | $9.00      | size = '9'
             numeric[]                | {1.5}                  | integer[]                 | {2}        | size[1] = 2
             numeric                  | 0.123456789012         | real                      | 0.5        | size::text = '0.5'
             """)
@@ -92,7 +93,21 @@ class OutdatedValueTest extends OfficeTestBase {
     }
 
     @Test
-    void parkedRowOfAnOwnTableIsRoundedOnlyToItsDeliveredValue() throws SQLException {
+void retainedAmountIsNotRoundedToMoney() throws SQLException {
+assumeTrue(engine == Engine.POSTGRES, "each SQLite value has its own type");
+migrateTable("item: id integer; size numeric(10,3)", "item|1|1.500", "item|2|9.999");
+addNote();
+
+migrateTable("item: id integer; size money", "item|1|$1.50");
+office.getDatabase().storeFreshness(Instant.now());
+office.retryExceptions();
+office.deliverChanges("+item|3|$1,000.25");
+
+assertThat(office.queryRows("SELECT id FROM item WHERE CAST(size AS numeric) IN (1.5, 9.999, 1000.25) ORDER BY id")).containsExactly("1", "2", "3");
+}
+
+@Test
+void parkedRowOfAnOwnTableIsRoundedOnlyToItsDeliveredValue() throws SQLException {
         office.executeSql("CREATE TABLE item (id integer PRIMARY KEY, cost "
                 + (engine == Engine.SQLITE ? "real) STRICT" : "numeric(10,2))"));
         migrateTable("item: id integer; cost numeric(10,2)", "item|1|19.99", "item|2|19.99", "item|3|19.99");
@@ -220,15 +235,7 @@ class OutdatedValueTest extends OfficeTestBase {
         office.reconcileRows("tax|1|725");
 
         String rate = office.queryRows("SELECT rate FROM item").getFirst();
-        if (engine == Engine.SQLITE) {
-            assertThat(rate).isEqualTo("7.25");
-            return;
-        }
-        assertThat(rate).isIn("7", "7.25", "725");
-        KnownIssue.expectFailure(
-                "A retained key or reference is rounded",
-                "Expecting actual: \"7\" to be in",
-                () -> assertThat(rate).isIn("7.25", "725"));
+        assertThat(rate).isEqualTo("7.25");
     }
 
     @ParameterizedTest
