@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Records have no order, so A to B and B to C may be one row that moved twice, or two rows. At such a key, the row that had it
  * before the batch and those that <em>arrive</em> are matched with the <em>departures</em> and with the row that has it afterwards.
- * Two match if they have the same image, or if no other assignment is possible. A row with no match gets no entry.
+ * Two match if they have the same image, or if no other assignment is possible. A row with no match counts as new.
  */
 final class UpdateChains {
     private final Map<ByteBuffer, Junction> junctions = new LinkedHashMap<>();
@@ -36,6 +36,10 @@ final class UpdateChains {
         final List<Update> arrivals = new ArrayList<>(1);
         final List<Update> departures = new ArrayList<>(1);
         OptionalLong hashBefore = OptionalLong.empty();
+OptionalLong hashAfter = OptionalLong.empty();
+
+/** Whether the other rows have only passed through the key, as a deferrable one allows. */
+boolean keepsRow;
 
         boolean isSimple() {
             return arrivals.size() + departures.size() == 1;
@@ -80,14 +84,15 @@ final class UpdateChains {
                 firstUpdates.addAll(junction.departures);
                 lastUpdates.addAll(junction.arrivals);
             } else {
-                matchVisits(junction, findHash.apply(copyBytes(key)));
+                junction.hashAfter = findHash.apply(copyBytes(key));
+matchVisits(junction);
             }
         });
         Map<ByteBuffer, ByteBuffer> previousKeys = new HashMap<>();
-        Set<ByteBuffer> releasedKeys = new HashSet<>();
+        
         for (Update first : firstUpdates) {
             Update last = findLastUpdate(first);
-            releasedKeys.add(first.oldKey());
+            
             if (lastUpdates.contains(last)) {
                 previousKeys.put(last.newKey(), first.oldKey());
             }
@@ -96,9 +101,7 @@ final class UpdateChains {
             ByteBuffer previousKey = previousKeys.get(key);
             if (previousKey != null
                     ? !previousKey.equals(key)
-                    : releasedKeys.contains(key)
-                            || junction.hashBefore.isPresent()
-                            || junction.arrivals.stream().anyMatch(lastUpdates::contains)) {
+                    : !junction.keepsRow && (junction.isSimple() || junction.hashBefore.isPresent() || junction.hashAfter.isPresent())) {
                 consumer.acceptEntry(copyBytes(key), previousKey == null ? null : copyBytes(previousKey));
             }
         });
@@ -127,27 +130,21 @@ final class UpdateChains {
         return last;
     }
 
-    private void matchVisits(Junction junction, OptionalLong hashAfter) {
+    private void matchVisits(Junction junction) {
         List<Visit> starts = new ArrayList<>();
         junction.hashBefore.ifPresent(hash -> starts.add(new Visit(null, hash)));
         junction.arrivals.forEach(update -> starts.add(new Visit(update, update.newHash())));
         List<Visit> ends = new ArrayList<>();
         junction.departures.forEach(update -> ends.add(new Visit(update, update.oldHash())));
-        hashAfter.ifPresent(hash -> ends.add(new Visit(null, hash)));
-        if (junction.hashBefore.isPresent() && hashAfter.isPresent() && starts.size() == 2 && ends.size() == 2) {
-            // The first row must have left before the second could arrive.
-            linkVisits(starts.getFirst(), ends.getFirst());
-            linkVisits(starts.getLast(), ends.getLast());
-            return;
-        }
+        junction.hashAfter.ifPresent(hash -> ends.add(new Visit(null, hash)));
         Map<Long, List<Visit>> startsByHash =
                 starts.stream().collect(Collectors.groupingBy(Visit::hash, LinkedHashMap::new, Collectors.toList()));
         Map<Long, List<Visit>> endsByHash = ends.stream().collect(Collectors.groupingBy(Visit::hash));
         startsByHash.entrySet().removeIf(group -> {
             List<Visit> candidates = endsByHash.getOrDefault(group.getKey(), List.of());
-            boolean isMatch = group.getValue().size() == 1 && candidates.size() == 1;
+            boolean isMatch = group.getKey() != 0 && group.getValue().size() == 1 && candidates.size() == 1;
             if (isMatch) {
-                linkVisits(group.getValue().getFirst(), candidates.getFirst());
+                linkVisits(junction, group.getValue().getFirst(), candidates.getFirst());
                 endsByHash.remove(group.getKey());
             }
             return isMatch;
@@ -157,11 +154,15 @@ final class UpdateChains {
         List<Visit> otherEnds =
                 endsByHash.values().stream().flatMap(List::stream).toList();
         if (otherStarts.size() == 1 && otherEnds.size() == 1) {
-            linkVisits(otherStarts.getFirst(), otherEnds.getFirst());
-        }
+            linkVisits(junction, otherStarts.getFirst(), otherEnds.getFirst());
+} else if (junction.hashBefore.isPresent() && junction.hashAfter.isPresent() && starts.size() == 2 && ends.size() == 2) {
+// The first row must have left before the second could arrive.
+linkVisits(junction, starts.getFirst(), ends.getFirst());
+linkVisits(junction, starts.getLast(), ends.getLast());
+}
     }
 
-    private void linkVisits(Visit start, Visit end) {
+    private void linkVisits(Junction junction, Visit start, Visit end) {
         Update arrival = start.update();
         Update departure = end.update();
         if (arrival != null && departure != null) {
@@ -170,7 +171,9 @@ final class UpdateChains {
             lastUpdates.add(arrival);
         } else if (departure != null) {
             firstUpdates.add(departure);
-        }
+} else {
+junction.keepsRow = true;
+}
     }
 
     private static byte[] copyBytes(ByteBuffer buffer) {

@@ -76,8 +76,7 @@ final class LocalReferences {
             Optional<List<String>> movedColumns = reloads.findMovedColumns(key);
             if (movedColumns.isPresent()) {
                 target = movedColumns.get();
-            } else if (!staysUnique(key.parentColumns())
-                    && !(isRenumbered && referencedColumns.isEmpty())
+            } else if (losesNames(key.parentColumns()) && !(isRenumbered && referencedColumns.isEmpty())
                     && isCopiedByKey(key, !referencedColumns.isEmpty())) {
                 target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
             } else {
@@ -129,15 +128,12 @@ final class LocalReferences {
         }
     }
 
-    /** Returns whether the source keeps {@code columns} as a unique key, and gives none of their names to another column. */
-    private boolean staysUnique(List<String> columns) {
-        List<String> newNames = columns.stream().map(this::findNewName).toList();
-        return columns.stream()
-                        .allMatch(column -> local.findIndex(newNames, column) >= 0 || !mapping.hasColumnName(column))
-                && mapping.listRemovedColumns().stream().allMatch(column -> local.findIndex(columns, column.name()) < 0)
-                && mapping.table().uniqueKeys().stream()
-                        .anyMatch(key -> local.isSameSet(newNames, SqlText.getColumnNames(mapping.table(), key)));
-    }
+/** Returns whether the source drops one of {@code columns}, or gives its name to another. Until then, an application may use it. */
+private boolean losesNames(List<String> columns) {
+List<String> newNames = columns.stream().map(this::findNewName).toList();
+return columns.stream().anyMatch(column -> local.findIndex(newNames, column) < 0 && mapping.hasColumnName(column))
+|| mapping.listRemovedColumns().stream().anyMatch(column -> local.findIndex(columns, column.name()) >= 0);
+}
 
     /** If the key takes the names of columns that are dropped, it need equal them only in the rows that are referenced. */
     private boolean isCopiedByKey(LocalForeignKey foreignKey, boolean dropsColumn) throws SQLException {

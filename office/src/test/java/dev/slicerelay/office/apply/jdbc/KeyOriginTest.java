@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import java.util.List;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -162,4 +164,70 @@ class KeyOriginTest extends KeyChangeTestBase {
         assertThat(office.queryRows("SELECT name FROM item JOIN note ON item_key = id_retired"))
                 .containsExactly("a");
     }
+
+@Test
+void foreignKeyStaysWithAColumnThatEqualsTheNewKeyByCoincidence() throws SQLException {
+loadItems("id integer", "1", "2");
+addNote("id", "integer", "1");
+office.setOrigins(true);
+migrateItems("id integer; serial integer key", "1|1", "2|2");
+
+office.deliverChanges("+item|50|3");
+office.executeSql("INSERT INTO note VALUES (50)");
+office.deliverChanges("-item|3");
+
+assertThat(office.listExceptions()).containsExactly("RETAINED item|3");
+}
+
+@Test
+void reusedUniqueValueGetsNoLocalValue() throws SQLException {
+loadItems("id integer; number bigint unique", "1|1", "2|3", "3|2");
+office.setOrigins(false, "1>a", "2>b");
+migrateItems("code#3 text; number#2 bigint unique", "a|1", "b|3");
+
+office.deliverChanges("+item|unrelated|2");
+
+assertShelves("code", "a|s1", "b|s2", "unrelated|null");
+}
+
+@ParameterizedTest
+@CsvSource({"false, true", "true, true", "false, false"})
+void savedReferenceKeepsItsRenumberedParent(boolean isParentAbsent, boolean keepsName) throws SQLException {
+String part = "part: id integer";
+office.setSchema(TestSchemas.parseSchema("item: id integer; code text", part));
+office.reconcileRows("item|1|a", "item|2|b", "item|3|c", "part|1");
+office.executeSql("ALTER TABLE part ADD COLUMN spare_id integer REFERENCES item (id)", "UPDATE part SET spare_id = 2");
+office.deliverChanges("-part|1");
+office.deliverChanges(isParentAbsent ? List.of("-item|2", "-item|3") : List.of());
+
+office.setSchema(TestSchemas.parseSchema("item: " + (keepsName ? "id" : "new_id") + "#4 integer; code#2 text", part));
+office.setOrigins(false, "1>1", "2>3", "3>2");
+if (isParentAbsent) {
+office.reconcileRows("item|1|a");
+}
+office.reconcileRows("item|1|a", "item|3|b", "item|2|c");
+office.deliverChanges("+part|1");
+
+assertThat(office.queryRows("SELECT spare_id, code FROM part LEFT JOIN item ON spare_id = item." + office.readParentColumn("part")))
+.containsExactly(isParentAbsent ? "null|null" : "2|b");
+assertThat(listSavedValues()).hasSize(isParentAbsent ? 1 : 0);
+}
+
+@Test
+void placeholderOfAnEarlierReleaseStaysUntilNothingRetainsIt() throws SQLException {
+loadItems("id text", "a", "~removed-0");
+addNote("id", "text", "'~removed-0'");
+office.deliverChanges("-item|~removed-0");
+office.editByHand("CREATE TABLE _slicerelay_placeholder (table_id bigint, row_key bytea, column_ids text, generated_index integer)");
+office.editByHand("INSERT INTO _slicerelay_local_value VALUES ('item', '\"id~placeholder\"', '[\"~removed-1\"]', 'shelf', 'old')");
+
+office.restartOffice();
+migrateItems("id text; size integer", "a|1");
+
+assertShelves("id", "a|sa", "~removed-0|s~removed-0");
+office.executeSql("DELETE FROM note");
+office.retryExceptions();
+assertShelves("id", "a|sa");
+assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value")).containsExactlyInAnyOrder("old", "s~removed-0");
+}
 }

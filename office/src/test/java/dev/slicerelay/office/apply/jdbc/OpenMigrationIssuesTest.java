@@ -67,7 +67,19 @@ assertThat(listWarningKinds()).isEmpty();
 }
 
     @Test
-    void localViewDoesNotStopAKeyWhoseValuesHaveNoEquivalent() throws SQLException {
+void retainedRowHasItsParentUnderANewForeignKey() throws SQLException {
+office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
+office.setSchema(TestSchemas.parseSchema("kind#3: id text", "part#2: id integer; item_id text > kind.id"));
+
+office.reconcileRows();
+
+List<String> orphans = office.queryRows("SELECT id FROM part WHERE item_id NOT IN (SELECT id FROM kind)");
+KnownIssue.expectFailure(
+"A row that an office cannot delete stays without its parent under a new foreign key", () -> assertThat(orphans).isEmpty());
+}
+
+@Test
+void localViewDoesNotStopAKeyWhoseValuesHaveNoEquivalent() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("shift#3: id integer"));
         office.reconcileRows("shift|1");
         office.executeSql("CREATE VIEW parities AS SELECT id % 2 AS parity FROM shift");
