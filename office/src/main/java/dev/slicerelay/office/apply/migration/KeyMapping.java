@@ -34,6 +34,7 @@ final class KeyMapping implements AutoCloseable {
     private final SqlSession session;
     private boolean isCopy;
     private boolean isRenumbered;
+private boolean hasOnlyCopiedKeys;
 
     /**
      * A stored row. All keys are encoded, and all but {@code previousKey} have the new key's columns.
@@ -119,7 +120,8 @@ final class KeyMapping implements AutoCloseable {
         isRenumbered |=
                 !isCopy && session.hasRows("SELECT 1 FROM stored WHERE is_paired AND new_key IS NOT copied_key");
         assignLeavingRows();
-    }
+hasOnlyCopiedKeys = isCopy && !session.hasRows("SELECT 1 FROM stored WHERE new_key <> copied_key");
+}
 
     private void pairByOrigins(DeliveredKeys.TableOrigins origins) throws SQLException {
         isCopy = origins.isCopy();
@@ -184,7 +186,12 @@ final class KeyMapping implements AutoCloseable {
         return isCopy;
     }
 
-    /** Returns whether some row of the source is known to have a key with another text. */
+    /** As {@link #isCopy}, but false if an update has also changed the key of a stored row. */
+boolean hasOnlyCopiedKeys() {
+return hasOnlyCopiedKeys;
+}
+
+/** Returns whether some row of the source is known to have a key with another text. */
     boolean isRenumbered() {
         return isRenumbered;
     }

@@ -92,7 +92,8 @@ public final class UpdatedKeys {
                     ? previousFormat.convertKey(origin.previousKey(), format)
                     : null;
             if (previousKey != null) {
-                claimedKeys.add(ByteBuffer.wrap(previousKey));
+previousKey = previousFormat.equals(format) ? previousKey : findStoredKey(table, previousKey);
+claimedKeys.add(ByteBuffer.wrap(previousKey));
                 origins.add(KeyOrigin.forKnownRow(origin.key(), previousKey));
             } else if (origin.kind() == KeyOrigin.Kind.NEW) {
                 origins.add(origin);
@@ -106,7 +107,16 @@ public final class UpdatedKeys {
         return origins;
     }
 
-    /** Returns the declared origins of the delivered rows with {@code unknownKeys}. Throws if local data needs a declaration that is missing. */
+    /** The conversion of a column may have given {@code key} another spelling, as that of a text to uuid does. */
+private byte[] findStoredKey(BoundTable table, byte[] key) throws SQLException {
+byte[][] storedKey = {key};
+dialect.getTransactions().runInSavepoint(() -> dialect.getRowStatements().findMatches(
+table.getRowLookup(), table.createKeyBatch(List.of(key), element -> element),
+(_, result) -> storedKey[0] = RowWriter.extractKey(table.getTable(), table.getRowDecoder().mapRow(result))));
+return storedKey[0];
+}
+
+/** Returns the declared origins of the delivered rows with {@code unknownKeys}. Throws if local data needs a declaration that is missing. */
     private List<KeyOrigin> identifyRows(
             BoundTable table, Set<ByteBuffer> unknownKeys, Set<ByteBuffer> claimedKeys, LocalData localData)
             throws SQLException {
