@@ -11,7 +11,7 @@ import picocli.CommandLine.ExitCode;
 @Command(
         name = "declare",
         description = "State the intent of a change that the source cannot show. 'status' says when one is needed.",
-        subcommands = {DeclareCommand.Migration.class},
+        subcommands = {DeclareCommand.Migration.class, DeclareKeyCommand.class},
         footer = "  slicerelay declare migration")
 final class DeclareCommand {
     private DeclareCommand() {}

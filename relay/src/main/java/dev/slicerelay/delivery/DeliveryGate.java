@@ -1,5 +1,7 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.capture.DeclaredKey;
+import java.util.List;
 import dev.slicerelay.capture.DeliveryPolicy;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -69,7 +71,11 @@ final class DeliveryGate {
                 : policyState.get().policy().maxRemovalPercents();
     }
 
-    void pauseForRemoval() {
+    List<DeclaredKey> getDeclaredKeys() {
+return policyState.get().declaredKeys();
+}
+
+void pauseForRemoval() {
         removalRefused = true;
     }
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.capture.DeclaredKey;
+import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.keys.KeyTracer;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
@@ -50,6 +52,7 @@ final class KeyOriginScanner {
     private final String officeId;
     private final List<Plan> plans;
     private final long fromHorizon;
+
     private final Map<Integer, LongSet> insertedKeyHashes = new HashMap<>();
     private final Deque<Integer> remainingTables = new ArrayDeque<>();
     private Iterator<Message.KeyOrigins> messages = Collections.emptyIterator();
@@ -60,6 +63,7 @@ final class KeyOriginScanner {
         this.encoder = encoder;
         this.officeId = officeId;
         fromHorizon = from.horizon();
+
         this.plans = List.copyOf(plans);
         boolean hasChanges = !from.equals(Position.NONE) && ledger.getKeyLog().hasChanges(fromHorizon);
         for (int table = 0; hasChanges && table < ledger.getSchema().tables().size(); table++) {
@@ -80,7 +84,21 @@ final class KeyOriginScanner {
                         plans.getLast().getTarget().horizon());
     }
 
-    boolean isFinished() {
+    /** Returns those of {@code declaredKeys} that concern the transfer. Never blocks. */
+List<Message.DeclaredKey> listDeclarations(List<DeclaredKey> declaredKeys) {
+List<Message.DeclaredKey> declarations = new ArrayList<>();
+for (DeclaredKey declared : declaredKeys) {
+for (int table = 0; fromHorizon <= declared.horizon() && table < ledger.getSchema().tables().size(); table++) {
+Optional<KeyDeclaration> declaration = declared.bindTable(ledger.getSchema().getTable(table));
+if (declaration.isPresent() && createTracer(table).acceptsDeclaration(declared.horizon(), declared.match())) {
+declarations.add(new Message.DeclaredKey(table, declaration.get()));
+}
+}
+}
+return declarations;
+}
+
+boolean isFinished() {
         return isFinished;
     }
 

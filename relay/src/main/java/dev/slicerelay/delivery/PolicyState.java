@@ -2,6 +2,7 @@ package dev.slicerelay.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.capture.DeclaredKey;
 import dev.slicerelay.capture.DeliveryPolicy;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,14 +24,14 @@ record PolicyState(
         DeliveryPolicy policy,
         long defaultResumeHorizon,
         Map<String, Long> resumeHorizons,
-        List<WithheldRange> withheldRanges) {
+        List<WithheldRange> withheldRanges, List<DeclaredKey> declaredKeys) {
     private static final int MAX_RANGE_COUNT = 1024;
 
     /** No plan may end between these two horizons, exclusive. {@code end} is {@link Long#MAX_VALUE} while the head is withheld. */
     record WithheldRange(long start, long end, Predicate<String> concernsOffice) {}
 
     static PolicyState fromPolicy(DeliveryPolicy policy) {
-        return new PolicyState(policy, 0, Map.of(), List.of());
+        return new PolicyState(policy, 0, Map.of(), List.of(), DeclaredKey.listKeys(policy));
     }
 
     /** Returns this state with only the ranges that are withheld from {@code officeId}. */
@@ -42,8 +43,7 @@ record PolicyState(
                         defaultResumeHorizon,
                         resumeHorizons,
                         withheldRanges.stream()
-                                .filter(range -> range.concernsOffice().test(officeId))
-                                .toList());
+                                .filter(range -> range.concernsOffice().test(officeId)).toList(), declaredKeys);
     }
 
     boolean isHeadWithheld() {
@@ -75,7 +75,7 @@ record PolicyState(
             long start = ranges.removeFirst().start();
             ranges.set(0, new WithheldRange(start, ranges.getFirst().end(), _ -> true));
         }
-        return new PolicyState(policy, defaultResumeHorizon, resumeHorizons, List.copyOf(ranges));
+        return new PolicyState(policy, defaultResumeHorizon, resumeHorizons, List.copyOf(ranges), declaredKeys);
     }
 
     /** Returns the state after {@code next} has replaced the policy at {@code horizon}. */
@@ -91,8 +91,8 @@ record PolicyState(
                         .distinct()
                         .collect(Collectors.toUnmodifiableMap(
                                 officeId -> officeId,
-                                officeId -> isResumedBy(next, officeId) ? horizon : getResumeHorizon(officeId))),
-                withheldRanges);
+                                officeId -> isResumedBy(next, officeId) ? horizon : getResumeHorizon(officeId))), withheldRanges,
+next.declarations().equals(policy.declarations()) ? declaredKeys : DeclaredKey.listKeys(next));
     }
 
     /** A removal precedes its pause, so that counts even if no horizon has it. */

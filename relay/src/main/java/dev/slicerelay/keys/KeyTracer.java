@@ -1,5 +1,6 @@
 package dev.slicerelay.keys;
 
+import dev.slicerelay.model.KeyDeclaration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.KeyFormat;
@@ -68,7 +69,13 @@ public final class KeyTracer {
         return migrations.stream().allMatch(migration -> migration.outcome() == LoggedMigration.Outcome.COPY);
     }
 
-    public KeyFormat getPreviousFormat() {
+    /** A declaration says nothing about a migration after its {@code horizon}, and a copy does not undo an earlier renumbering. */
+public boolean acceptsDeclaration(long horizon, KeyDeclaration.Match match) {
+return migrations.stream().allMatch(migration -> migration.startHorizon() < horizon)
+&& (match != KeyDeclaration.Match.COPY || migrations.stream().noneMatch(migration -> migration.outcome() == LoggedMigration.Outcome.COMPLETE));
+}
+
+public KeyFormat getPreviousFormat() {
         return hasMigration() ? migrations.getFirst().previousFormat() : KeyFormat.forTable(table);
     }
 

@@ -149,23 +149,21 @@ class KeyRenumberingTest {
         assertThat(listParentIdsAfterCopy(formatNewColumn("id"))).containsExactly("2");
     }
 
-    void copyOfIdenticalRowsThatNoRecordShowsNeedsADeclaration() {
-        fixture.allowWarning("nothing proves which rows");
-        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
-        deliverSql("UPDATE item SET name = 'same', price = 0 WHERE id < 4");
+void declaredCopyKeepsTheChildOfARetainedRow() {
+fixture.allowWarning("nothing proves which rows");
+Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (2)");
+deliverSql("UPDATE item SET name = 'same', price = 0 WHERE id < 4");
+deliverSql("UPDATE item SET branch_id = 2 WHERE id = 2");
 
-        fixture.commitSql("ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING id;"
-                + REPLACE_KEY + ADD_FOREIGN_KEY);
+fixture.commitSql("ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING id;" + REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
+Polling.waitUntil("status shows the command", ClusterFixture.TIMEOUT, () -> cluster.runHelperCommand("status").stdout().contains("slicerelay declare key item --copy"));
+cluster.runHelperCommand("declare", "key", "item", "--copy").requireSuccess();
+cluster.waitForOffices(cluster.getOffices());
 
-        Polling.waitUntil(
-                "status shows the command",
-                ClusterFixture.TIMEOUT,
-                () -> fixture.getCluster()
-                        .runHelperCommand("status")
-                        .toString()
-                        .contains("slicerelay declare key item --copy"));
-        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("n1", "n2", "n3", "n4");
-    }
+assertThat(office.queryRows("SELECT id, shelf FROM item ORDER BY id")).containsExactly("1|n1", "2|n2", "3|n3", "5|n4");
+assertThat(office.queryRows("SELECT id FROM note JOIN item ON id = item_id")).containsExactly("2");
+}
 
     private List<String> listParentIdsAfterCopy(String copySql) {
         Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
