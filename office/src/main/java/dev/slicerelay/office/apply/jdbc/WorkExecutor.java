@@ -142,10 +142,10 @@ final class WorkExecutor {
             BoundSchema bound,
             PendingChanges pending,
             ChangeApplier applier,
-            IntPredicate hasReplacedKeys)
+            @Nullable KeyMigration keys)
             throws SQLException {
         if (!(attempt.strategy() instanceof ApplyStrategy.Isolating)
-                || (work.keys().listTables().isEmpty() && !unkeyedRows.hasTables())) {
+                || (work.keys().listTables().isEmpty() && !unkeyedRows.hasTables() && (keys == null || !keys.hasReplacedKeys()))) {
             work.action().accept(applier);
             return;
         }
@@ -156,7 +156,7 @@ final class WorkExecutor {
         }
         KeyUpdater updater = new KeyUpdater(
                 dialect, bound, pending, applier.getWriter(), work.chunks(), () -> continueAfterDdl(bound, attempt));
-        createUpdatedKeys(work).updateKeys(bound, updater, hasReplacedKeys);
+        createUpdatedKeys(work).updateKeys(bound, updater, pending, keys);
         work.action().accept(applier);
         updater.scanCorrections(applier::applyCheckedChunk);
     }
@@ -192,7 +192,7 @@ final class WorkExecutor {
         }
         LocalState previous = work.previous();
         ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), attempt, () -> {});
-        applyChanges(work, attempt, bound, previous.pending(), applier, _ -> false);
+        applyChanges(work, attempt, bound, previous.pending(), applier, null);
         finishChanges(applier);
         boolean changedExceptions = saveExceptions(previous.pending(), bound, applier.getWriter());
         if (changedExceptions) {
@@ -299,7 +299,7 @@ final class WorkExecutor {
         }
         // A retry step reads the previous pending changes.
         if (work.isDelivery() || state.equals(work.previous())) {
-            applyChanges(work, attempt, bound, state.pending(), applier, keys::hasReplacedKeys);
+            applyChanges(work, attempt, bound, state.pending(), applier, keys);
         }
         if (!sameSchema) {
             keys.scanDeletes(

@@ -241,7 +241,11 @@ return hasOnlyCopiedKeys;
         return keys.isEmpty() ? null : keys.getFirst();
     }
 
-    boolean isRenumberedKey(byte[] newKey) throws SQLException {
+    boolean isDeliveredKey(byte[] newKey) throws SQLException {
+return session.hasRows("SELECT 1 FROM target WHERE new_key = ?", (Object) newKey);
+}
+
+boolean isRenumberedKey(byte[] newKey) throws SQLException {
         return session.hasRows("SELECT 1 FROM stored WHERE new_key = ? AND previous_key <> new_key", (Object) newKey);
     }
 

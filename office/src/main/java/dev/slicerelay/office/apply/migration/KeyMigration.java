@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.KeyDeclaration;
@@ -182,7 +183,11 @@ public final class KeyMigration implements AutoCloseable {
         return !reference.needsEvidence() || movedReferences.contains(reference);
     }
 
-    /** Returns whether this has written the new keys of table {@code tableIndex}. */
+    public boolean hasReplacedKeys() {
+return !keysByTable.isEmpty();
+}
+
+/** Returns whether this has written the new keys of table {@code tableIndex}. */
     public boolean hasReplacedKeys(int tableIndex) {
         return keysByTable.containsKey(tableIndex);
     }
@@ -224,7 +229,20 @@ public final class KeyMigration implements AutoCloseable {
         }
     }
 
-    /** Visits the deletes of the stored rows that have no successor. They follow the delivery's changes. */
+    /** Returns the renumbered parents that the key of {@code childTable} references, by the referencing columns. */
+Map<List<Integer>, KeyMapping> findKeyParents(Schema schema, int childTable) {
+Map<List<Integer>, KeyMapping> parents = new LinkedHashMap<>();
+for (MovedReference reference : movedReferences) {
+KeyMapping keys = keysByTable.get(reference.parentTable());
+if (reference.childTable() == childTable && keys != null && !keys.isCopy() && reference.keepsEncoding()
+&& schema.getTable(childTable).keyColumns().containsAll(reference.childColumns())) {
+parents.put(reference.childColumns(), keys);
+}
+}
+return parents;
+}
+
+/** Visits the deletes of the stored rows that have no successor. They follow the delivery's changes. */
     public void scanDeletes(BoundSchema schema, OutdatedReferences references, SqlConsumer<Message.Chunk> consumer)
             throws SQLException {
         for (Map.Entry<Integer, KeyMapping> entry : keysByTable.descendingMap().entrySet()) {

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.migration;
 
+import org.jspecify.annotations.Nullable;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.KeyOrigin;
@@ -62,23 +64,27 @@ public final class UpdatedKeys {
         return index == SchemaDiff.ABSENT ? Optional.empty() : Optional.of(stored.getTable(index));
     }
 
-    /** Follows the changes of columns. Skips the tables that {@code isReplaced}. */
-    public void updateKeys(BoundSchema schema, KeyUpdater updater, IntPredicate isReplaced) throws SQLException {
-        LocalData localData = new LocalData(dialect, schema.getCatalog(), schema.getSchema());
-        for (int index : deliveredKeys.listTables()) {
-            BoundTable table = schema.getTable(index);
-            Optional<Table> previous = findPrevious(schema.getSchema(), index);
-            Optional<DeliveredKeys.TableOrigins> origins =
-                    previous.flatMap(found -> deliveredKeys.findOrigins(index, found));
-            if (origins.isPresent()
-                    && !isReplaced.test(index)
-                    && localData.mayHaveLocalData(table.getLocal().name())) {
-                updater.updateKeys(
-                        index,
-                        listOrigins(table, KeyFormat.forTable(previous.orElseThrow()), origins.get(), localData));
-            }
-        }
-    }
+/** Follows the changes of columns. Skips the tables whose keys {@code migration} has replaced. */
+public void updateKeys(BoundSchema schema, KeyUpdater updater, PendingChanges pending, @Nullable KeyMigration migration) throws SQLException {
+LocalData localData = new LocalData(dialect, schema.getCatalog(), schema.getSchema());
+for (int index : migration == null ? deliveredKeys.listTables() : BoundTable.listIndexes(schema.getTables())) {
+BoundTable table = schema.getTable(index);
+Map<List<Integer>, KeyMapping> parents = migration == null ? Map.of() : migration.findKeyParents(schema.getSchema(), index);
+if ((parents.isEmpty() && !deliveredKeys.listTables().contains(index)) || (migration != null && migration.hasReplacedKeys(index)) || !localData.mayHaveLocalData(table.getLocal().name())) {
+continue;
+}
+Optional<Table> previous = findPrevious(schema.getSchema(), index);
+Optional<DeliveredKeys.TableOrigins> delivered = previous.flatMap(found -> deliveredKeys.findOrigins(index, found));
+List<KeyOrigin> origins = new ArrayList<>();
+if (delivered.isPresent()) {
+origins.addAll(listOrigins(table, KeyFormat.forTable(previous.orElseThrow()), delivered.get(), localData));
+}
+if (!parents.isEmpty()) {
+origins.addAll(new ReferencingKeys(table, parents, localData).listUpdates(origins, chunks, pending));
+}
+updater.updateKeys(index, origins);
+}
+}
 
     private List<KeyOrigin> listOrigins(
             BoundTable table, KeyFormat previousFormat, DeliveredKeys.TableOrigins delivered, LocalData localData)

@@ -68,7 +68,7 @@ public final class LocalData {
         return matchesAny(table, conditions, keys);
     }
 
-    boolean hasLocalChild(BoundTable table, RowBatch keys) throws SQLException {
+    public boolean hasLocalChild(BoundTable table, RowBatch keys) throws SQLException {
         return matchesAny(table, listChildConditions(table), keys);
     }
 

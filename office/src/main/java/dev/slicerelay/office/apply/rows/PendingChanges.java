@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.rows;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -104,7 +105,14 @@ public final class PendingChanges implements AutoCloseable {
         return mayHaveChanges(table) && findChange(table, key) != null;
     }
 
-    boolean mayHaveChanges(int table) {
+    /** Visits the keys of the pending deletes from {@code table}. */
+public void scanDeletedKeys(int table, Consumer<byte[]> consumer) throws SQLException {
+for (Phase phase : mayHaveChanges(table) ? Phase.values() : new Phase[0]) {
+forEachInPhase(table, phase, batch -> batch.stream().filter(Change::isDelete).forEach(change -> consumer.accept(change.key)));
+}
+}
+
+boolean mayHaveChanges(int table) {
         return tablesWithChanges.get(table);
     }
 

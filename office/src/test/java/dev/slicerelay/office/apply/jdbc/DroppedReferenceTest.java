@@ -44,8 +44,7 @@ class DroppedReferenceTest extends OfficeTestBase {
         List<String> references = office.queryRows("SELECT item_id FROM part");
 
         KnownIssue.expectFailure(
-                "A child whose key includes a renumbered reference can get another parent",
-                "Expecting actual: [\"1\"]",
+                "A retained child without its foreign key can get another parent",
                 () -> assertThat(references).containsExactly("2"));
     }
 

@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the relay's origins, a common key or a declaration identify a row across a change of the key. */
 class KeyOriginTest extends KeyChangeTestBase {
+private static final String LINE = "line: item_id bigint key > item.id; number integer key; label text";
+
 
     @ParameterizedTest
     @ValueSource(strings = {"id#3 bigint", "id#3 text", "new_id#3 text"})
@@ -229,5 +231,44 @@ office.executeSql("DELETE FROM note");
 office.retryExceptions();
 assertShelves("id", "a|sa");
 assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value")).containsExactlyInAnyOrder("old", "s~removed-0");
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void retainedChildWhoseKeyHasTheReferenceKeepsItsParent(boolean leavesEarlier) throws SQLException {
+loadLines();
+office.deliverChanges(leavesEarlier ? List.of("-line|1|1") : List.of());
+
+office.setOrigins(false, "1>2", "2>1");
+office.setOrigins(1, true, List.of("2|1>1|1"));
+office.setSchema(TestSchemas.parseSchema("item: id#3 bigint; name#2 text", LINE));
+office.reconcileRows("item|2|a", "item|1|b", "line|1|1|of b");
+
+assertThat(office.queryRows("SELECT name, label, body FROM item JOIN line ON id = item_id JOIN note USING (item_id, number)"))
+.containsExactlyInAnyOrder("a|of a|of a", "b|of b|of b");
+assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED line|2");
+}
+
+@Test
+void retainedChildWhoseKeyWouldNameAnotherParentStopsTheDelivery() throws SQLException {
+loadLines();
+office.deliverChanges("-line|1|1", "-item|1");
+office.setSchema(TestSchemas.parseSchema("item: id#3 bigint; name#2 text", LINE));
+
+office.setOrigins(false, "2>1");
+assertThatThrownBy(() -> office.reconcileRows("item|1|b")).hasMessageContaining("local rows retain line(");
+office.executeSql("DELETE FROM note");
+office.setOrigins(false, "2>1");
+office.reconcileRows("item|1|b");
+
+assertThat(office.listExceptions()).isEmpty();
+}
+
+private void loadLines() throws SQLException {
+office.setSchema(TestSchemas.parseSchema("item: id bigint; name text", LINE));
+office.reconcileRows("item|1|a", "item|2|b", "line|1|1|of a", "line|2|1|of b");
+office.executeSql(
+"CREATE TABLE note (item_id bigint, number integer, body text, FOREIGN KEY (item_id, number) REFERENCES line (item_id, number))",
+"INSERT INTO note SELECT * FROM line");
 }
 }
