@@ -52,12 +52,12 @@ class KeyDeclarationTest {
         fixture.awaitExactSlices();
         assertShelves("1|s1", "2|s2", "3|s3");
 
-        fixture.commitSql("ALTER TABLE item ALTER id TYPE int USING id + 1");
+        fixture.commitSql("ALTER TABLE item ALTER id TYPE int USING id + 10");
         awaitRequest();
         cluster.runCommand("declare", "key", "item", "--none").requireSuccess();
         fixture.awaitExactSlices();
 
-        assertShelves("2|null", "3|null", "4|null");
+        assertShelves("11|null", "12|null", "13|null");
         assertThat(office.getDatabase().queryRows("SELECT value FROM _slicerelay_local_value")).containsExactlyInAnyOrder("s1", "s2", "s3");
     }
 

@@ -70,7 +70,7 @@ LocalData localData = new LocalData(dialect, schema.getCatalog(), schema.getSche
 for (int index : migration == null ? deliveredKeys.listTables() : BoundTable.listIndexes(schema.getTables())) {
 BoundTable table = schema.getTable(index);
 Map<List<Integer>, KeyMapping> parents = migration == null ? Map.of() : migration.findKeyParents(schema.getSchema(), index);
-if ((parents.isEmpty() && !deliveredKeys.listTables().contains(index)) || (migration != null && migration.hasReplacedKeys(index)) || !localData.mayHaveLocalData(table.getLocal().name())) {
+if ((parents.isEmpty() && !deliveredKeys.listTables().contains(index)) || (migration != null && migration.hasReplacedKeys(index)) || !localData.mayLoseLocalData(table.getLocal().name())) {
 continue;
 }
 Optional<Table> previous = findPrevious(schema.getSchema(), index);

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.rows;
 
+import java.util.function.Predicate;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -43,22 +44,35 @@ public final class LocalData {
 
     /** Returns whether the catalog allows local data on the rows of {@code table} or of a descendant, which would retain its parents. */
     public boolean mayHaveLocalData(TableName table) {
-        return mayHaveLocalData(table, new HashSet<>());
-    }
+        return mayHaveLocalData(table, new HashSet<>(), local -> local.hasTriggers() || local.hasRules());
+}
 
-    private boolean mayHaveLocalData(TableName name, Set<TableName> visited) {
+/** As {@link #mayHaveLocalData}, but a trigger counts only if a delete fires it. */
+public boolean mayLoseLocalData(TableName table) throws SQLException {
+List<TableName> triggerTables = new ArrayList<>();
+boolean hasData = mayHaveLocalData(table, new HashSet<>(), local -> {
+if (local.hasTriggers() || local.hasRules()) {
+triggerTables.add(local.name());
+}
+return false;
+});
+for (TableName name : triggerTables) {
+hasData = hasData || dialect.getSchemaStatements().hasDeleteTrigger(name);
+}
+return hasData;
+}
+
+    private boolean mayHaveLocalData(TableName name, Set<TableName> visited, Predicate<LocalTable> hasTrigger) {
         LocalTable local = catalog.findTable(name);
         Table table = local == null ? null : replicatedTables.get(local.name());
         if (local == null || table == null) {
             return true;
         }
         return visited.add(local.name())
-                && (!local.managed()
-                        || local.hasTriggers()
-                        || local.hasRules()
+                && (!local.managed() || hasTrigger.test(local)
                         || !local.listLocalColumns(table).isEmpty()
                         || catalog.getForeignKeysTo(name).stream()
-                                .anyMatch(key -> mayHaveLocalData(key.child(), visited)));
+                                .anyMatch(key -> mayHaveLocalData(key.child(), visited, hasTrigger)));
     }
 
     /** Returns whether one of the rows with {@code keys} has a value in a local column, or a local child. */
