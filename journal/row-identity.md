@@ -31,6 +31,7 @@ and the relay's proof replaces only 620 lines.
 | Case | Why |
 |---|---|
 | Identical rows whose key a rewrite fills, in the transaction that drops the old key | The source records nothing that differs between a copy and a permutation. This needs a declaration. |
+| Identical rows that exchange their keys in a change of the key's type | Neither the rows nor the delivery differ, so local data stays with the key. |
 | An update that moves a row to another partition | PostgreSQL fires the triggers of a delete and an insert, exactly as for two statements. |
 | A key that changes while its row is outside the slice | The office would have to learn keys of rows that the rules withhold. Its values stay saved. |
 | A delete and an insert of one key | It is the same row by definition, as for a reload of the table. |

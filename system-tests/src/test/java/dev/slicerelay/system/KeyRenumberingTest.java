@@ -256,6 +256,7 @@ assertThat(office.queryRows("SELECT id FROM note JOIN item ON id = item_id")).co
 
     private void assertNoteKeepsItsParent(Database office) {
         deliverSql("UPDATE item SET branch_id = 1 WHERE name = 'n4'");
+assertThat(cluster.runHelperCommand("parked", "list").stdout()).contains("formerly 3");
         String parentColumn = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')")
                 .getFirst();
         assertThat(office.queryRows("SELECT name FROM note JOIN item ON item_id = " + parentColumn))
