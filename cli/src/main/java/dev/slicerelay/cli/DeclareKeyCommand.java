@@ -1,9 +1,9 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.source.Source;
 import dev.slicerelay.capture.DeclaredKey;
 import dev.slicerelay.model.KeyDeclaration.Match;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +28,25 @@ final class DeclareKeyCommand extends SourceCommand {
     private Choice choice;
 
     static final class Choice {
-        @Option(names = "--copy", required = true, description = "Each row's new key has the value of its previous one.")
+        @Option(
+                names = "--copy",
+                required = true,
+                description = "Each row's new key has the value of its previous one.")
         private boolean isCopy;
 
-        @Option(names = "--by", required = true, split = ",", paramLabel = "COLUMN", description = "Each row has kept its values in these columns, which are unique.")
+        @Option(
+                names = "--by",
+                required = true,
+                split = ",",
+                paramLabel = "COLUMN",
+                description = "Each row has kept its values in these columns, which are unique.")
         private List<String> columnNames = List.of();
 
-        @Option(names = "--none", required = true, description = "The rows are new. Local values of the previous ones are saved, and local children retain them.")
+        @Option(
+                names = "--none",
+                required = true,
+                description =
+                        "The rows are new. Local values of the previous ones are saved, and local children retain them.")
         private boolean isNone;
 
         Match getMatch() {
@@ -48,7 +60,9 @@ final class DeclareKeyCommand extends SourceCommand {
     @Override
     int runCommand(Source source) throws SQLException {
         Table table = DeclaredKey.declareKey(source, tableName, choice.getMatch(), choice.columnNames);
-        printResult(Map.of("declared", true), "Declared the key of " + table.getDisplayName() + ". 'slicerelay wait' follows it to the offices.");
+        printResult(
+                Map.of("declared", true),
+                "Declared the key of " + table.getDisplayName() + ". 'slicerelay wait' follows it to the offices.");
         return ExitCode.OK;
     }
 }

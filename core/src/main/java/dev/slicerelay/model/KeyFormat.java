@@ -1,23 +1,24 @@
 package dev.slicerelay.model;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a table's key, with only the properties that affect its encoding. */
 public record KeyFormat(List<Column> columns) {
-    private static final List<ValueKind> TEMPORAL_KINDS = List.of(ValueKind.DATE, ValueKind.TIMESTAMP, ValueKind.TIMESTAMPTZ);
+    private static final List<ValueKind> TEMPORAL_KINDS =
+            List.of(ValueKind.DATE, ValueKind.TIMESTAMP, ValueKind.TIMESTAMPTZ);
 
-/** What the text of each of {@link #TEMPORAL_KINDS} lacks of the next. */
-private static final List<String> TEMPORAL_SUFFIXES = List.of(" 00:00:00", "+00");
+    /** What the text of each of {@link #TEMPORAL_KINDS} lacks of the next. */
+    private static final List<String> TEMPORAL_SUFFIXES = List.of(" 00:00:00", "+00");
 
-public KeyFormat {
-columns = Column.getLayout(columns);
+    public KeyFormat {
+        columns = Column.getLayout(columns);
     }
 
     public static KeyFormat forTable(Table table) {
@@ -53,23 +54,23 @@ columns = Column.getLayout(columns);
             return key;
         }
         byte[] converted = castKey(key, target);
-return converted != null && Arrays.equals(target.castKey(converted, this), key) ? converted : null;
-}
+        return converted != null && Arrays.equals(target.castKey(converted, this), key) ? converted : null;
+    }
 
-/** A date is its midnight, and a timestamp without a time zone is in UTC. */
-private byte @Nullable [] castKey(byte[] key, KeyFormat target) {
-List<@Nullable String> texts = formatKey(key);
-for (int index = 0; index < columns.size(); index++) {
-String text = texts.get(index);
-int from = TEMPORAL_KINDS.indexOf(columns.get(index).kind());
-int to = TEMPORAL_KINDS.indexOf(target.columns.get(index).kind());
-if (text != null && from >= 0 && to >= 0) {
-String suffix = String.join("", TEMPORAL_SUFFIXES.subList(Math.min(from, to), Math.max(from, to)));
-texts.set(index, from < to ? text + suffix : text.replaceFirst(Pattern.quote(suffix) + "$", ""));
-}
-}
-return target.parseKey(texts);
-}
+    /** A date is its midnight, and a timestamp without a time zone is in UTC. */
+    private byte @Nullable [] castKey(byte[] key, KeyFormat target) {
+        List<@Nullable String> texts = formatKey(key);
+        for (int index = 0; index < columns.size(); index++) {
+            String text = texts.get(index);
+            int from = TEMPORAL_KINDS.indexOf(columns.get(index).kind());
+            int to = TEMPORAL_KINDS.indexOf(target.columns.get(index).kind());
+            if (text != null && from >= 0 && to >= 0) {
+                String suffix = String.join("", TEMPORAL_SUFFIXES.subList(Math.min(from, to), Math.max(from, to)));
+                texts.set(index, from < to ? text + suffix : text.replaceFirst(Pattern.quote(suffix) + "$", ""));
+            }
+        }
+        return target.parseKey(texts);
+    }
 
     private static boolean hasEqualEncoding(Column first, Column second) {
         return first.kind() == second.kind()

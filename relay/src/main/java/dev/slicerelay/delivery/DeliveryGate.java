@@ -1,8 +1,8 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeclaredKey;
-import java.util.List;
 import dev.slicerelay.capture.DeliveryPolicy;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -72,10 +72,10 @@ final class DeliveryGate {
     }
 
     List<DeclaredKey> getDeclaredKeys() {
-return policyState.get().declaredKeys();
-}
+        return policyState.get().declaredKeys();
+    }
 
-void pauseForRemoval() {
+    void pauseForRemoval() {
         removalRefused = true;
     }
 }

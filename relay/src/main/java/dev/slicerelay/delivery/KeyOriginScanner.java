@@ -1,12 +1,12 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeclaredKey;
-import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.keys.KeyTracer;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RowGroup;
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.Position;
@@ -85,20 +85,25 @@ final class KeyOriginScanner {
     }
 
     /** Returns those of {@code declaredKeys} that concern the transfer. Never blocks. */
-List<Message.DeclaredKey> listDeclarations(List<DeclaredKey> declaredKeys) {
-List<Message.DeclaredKey> declarations = new ArrayList<>();
-for (DeclaredKey declared : declaredKeys) {
-for (int table = 0; fromHorizon <= declared.horizon() && table < ledger.getSchema().tables().size(); table++) {
-Optional<KeyDeclaration> declaration = declared.bindTable(ledger.getSchema().getTable(table));
-if (declaration.isPresent() && createTracer(table).acceptsDeclaration(declared.horizon(), declared.match())) {
-declarations.add(new Message.DeclaredKey(table, declaration.get()));
-}
-}
-}
-return declarations;
-}
+    List<Message.DeclaredKey> listDeclarations(List<DeclaredKey> declaredKeys) {
+        List<Message.DeclaredKey> declarations = new ArrayList<>();
+        for (DeclaredKey declared : declaredKeys) {
+            for (int table = 0;
+                    fromHorizon <= declared.horizon()
+                            && table < ledger.getSchema().tables().size();
+                    table++) {
+                Optional<KeyDeclaration> declaration =
+                        declared.bindTable(ledger.getSchema().getTable(table));
+                if (declaration.isPresent()
+                        && createTracer(table).acceptsDeclaration(declared.horizon(), declared.match())) {
+                    declarations.add(new Message.DeclaredKey(table, declaration.get()));
+                }
+            }
+        }
+        return declarations;
+    }
 
-boolean isFinished() {
+    boolean isFinished() {
         return isFinished;
     }
 

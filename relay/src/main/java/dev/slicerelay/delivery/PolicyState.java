@@ -24,7 +24,8 @@ record PolicyState(
         DeliveryPolicy policy,
         long defaultResumeHorizon,
         Map<String, Long> resumeHorizons,
-        List<WithheldRange> withheldRanges, List<DeclaredKey> declaredKeys) {
+        List<WithheldRange> withheldRanges,
+        List<DeclaredKey> declaredKeys) {
     private static final int MAX_RANGE_COUNT = 1024;
 
     /** No plan may end between these two horizons, exclusive. {@code end} is {@link Long#MAX_VALUE} while the head is withheld. */
@@ -43,7 +44,9 @@ record PolicyState(
                         defaultResumeHorizon,
                         resumeHorizons,
                         withheldRanges.stream()
-                                .filter(range -> range.concernsOffice().test(officeId)).toList(), declaredKeys);
+                                .filter(range -> range.concernsOffice().test(officeId))
+                                .toList(),
+                        declaredKeys);
     }
 
     boolean isHeadWithheld() {
@@ -91,8 +94,9 @@ record PolicyState(
                         .distinct()
                         .collect(Collectors.toUnmodifiableMap(
                                 officeId -> officeId,
-                                officeId -> isResumedBy(next, officeId) ? horizon : getResumeHorizon(officeId))), withheldRanges,
-next.declarations().equals(policy.declarations()) ? declaredKeys : DeclaredKey.listKeys(next));
+                                officeId -> isResumedBy(next, officeId) ? horizon : getResumeHorizon(officeId))),
+                withheldRanges,
+                next.declarations().equals(policy.declarations()) ? declaredKeys : DeclaredKey.listKeys(next));
     }
 
     /** A removal precedes its pause, so that counts even if no horizon has it. */

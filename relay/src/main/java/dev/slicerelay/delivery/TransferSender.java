@@ -220,9 +220,9 @@ final class TransferSender {
         if (schema.needsMigration()) {
             services.observer().onSchemaCommitted(office.getOfficeId(), schema.hash(), schema.schema());
         }
-if (office.hasCapability(Capability.KEY_ORIGINS)) {
-transfer.getKeyOrigins().listDeclarations(gate.getDeclaredKeys()).forEach(link::send);
-}
+        if (office.hasCapability(Capability.KEY_ORIGINS)) {
+            transfer.getKeyOrigins().listDeclarations(gate.getDeclaredKeys()).forEach(link::send);
+        }
         lastCommit = new Message.Commit(
                 slice.isWithheld() ? Position.NONE : transfer.getTarget(),
                 transfer.getSlot() == Slices.NOT_FOUND,

@@ -1,8 +1,8 @@
 package dev.slicerelay.keys;
 
-import dev.slicerelay.model.KeyDeclaration;
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.Table;
@@ -70,12 +70,14 @@ public final class KeyTracer {
     }
 
     /** A declaration says nothing about a migration after its {@code horizon}, and a copy does not undo an earlier renumbering. */
-public boolean acceptsDeclaration(long horizon, KeyDeclaration.Match match) {
-return migrations.stream().allMatch(migration -> migration.startHorizon() < horizon)
-&& (match != KeyDeclaration.Match.COPY || migrations.stream().noneMatch(migration -> migration.outcome() == LoggedMigration.Outcome.COMPLETE));
-}
+    public boolean acceptsDeclaration(long horizon, KeyDeclaration.Match match) {
+        return migrations.stream().allMatch(migration -> migration.startHorizon() < horizon)
+                && (match != KeyDeclaration.Match.COPY
+                        || migrations.stream()
+                                .noneMatch(migration -> migration.outcome() == LoggedMigration.Outcome.COMPLETE));
+    }
 
-public KeyFormat getPreviousFormat() {
+    public KeyFormat getPreviousFormat() {
         return hasMigration() ? migrations.getFirst().previousFormat() : KeyFormat.forTable(table);
     }
 

@@ -32,6 +32,7 @@ public record MigrationColumns(Table previous, Table table, Set<Integer> continu
                 && ids.equals(listIds(getPreviousFormat().columns()));
     }
 
+    /** Returns the columns whose values only a write can change: those that have kept their types. An enum's labels may be renamed. */
     public List<Column> listContentColumns() {
         List<Integer> keyIds = new ArrayList<>();
         // A key that both sides have pairs all rows but those whose key is updated, so these need the other columns.

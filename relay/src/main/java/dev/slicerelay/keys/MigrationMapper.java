@@ -214,11 +214,14 @@ final class MigrationMapper {
     }
 
     /** A key that has disappeared without a record shows a renumbering too. */
-private boolean hasRenumberedRow(KeyDatabase database) {
+    private boolean hasRenumberedRow(KeyDatabase database) {
         return database.queryLong(
-                        "SELECT count(*) FROM pair p JOIN previous_row r USING (previous_key) WHERE p.key IS NOT r.key") > 0
-|| database.queryLong("SELECT count(*) FROM previous_row WHERE key ISNULL OR (key NOT IN (SELECT key FROM next_row) AND key NOT IN moved_key AND previous_key NOT IN moved_previous_key)") > evidence.getDeleteCount();
-}
+                                "SELECT count(*) FROM pair p JOIN previous_row r USING (previous_key) WHERE p.key IS NOT r.key")
+                        > 0
+                || database.queryLong(
+                                "SELECT count(*) FROM previous_row WHERE key ISNULL OR (key NOT IN (SELECT key FROM next_row) AND key NOT IN moved_key AND previous_key NOT IN moved_previous_key)")
+                        > evidence.getDeleteCount();
+    }
 
     private static void acceptCandidates(KeyDatabase database, String resource) {
         database.executeResource(resource);

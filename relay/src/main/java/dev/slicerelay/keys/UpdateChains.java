@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,10 +35,10 @@ final class UpdateChains {
         final List<Update> arrivals = new ArrayList<>(1);
         final List<Update> departures = new ArrayList<>(1);
         OptionalLong hashBefore = OptionalLong.empty();
-OptionalLong hashAfter = OptionalLong.empty();
+        OptionalLong hashAfter = OptionalLong.empty();
 
-/** Whether the other rows have only passed through the key, as a deferrable one allows. */
-boolean keepsRow;
+        /** Whether the other rows have only passed through the key, as a deferrable one allows. */
+        boolean keepsRow;
 
         boolean isSimple() {
             return arrivals.size() + departures.size() == 1;
@@ -85,14 +84,14 @@ boolean keepsRow;
                 lastUpdates.addAll(junction.arrivals);
             } else {
                 junction.hashAfter = findHash.apply(copyBytes(key));
-matchVisits(junction);
+                matchVisits(junction);
             }
         });
         Map<ByteBuffer, ByteBuffer> previousKeys = new HashMap<>();
-        
+
         for (Update first : firstUpdates) {
             Update last = findLastUpdate(first);
-            
+
             if (lastUpdates.contains(last)) {
                 previousKeys.put(last.newKey(), first.oldKey());
             }
@@ -101,7 +100,10 @@ matchVisits(junction);
             ByteBuffer previousKey = previousKeys.get(key);
             if (previousKey != null
                     ? !previousKey.equals(key)
-                    : !junction.keepsRow && (junction.isSimple() || junction.hashBefore.isPresent() || junction.hashAfter.isPresent())) {
+                    : !junction.keepsRow
+                            && (junction.isSimple()
+                                    || junction.hashBefore.isPresent()
+                                    || junction.hashAfter.isPresent())) {
                 consumer.acceptEntry(copyBytes(key), previousKey == null ? null : copyBytes(previousKey));
             }
         });
@@ -155,11 +157,14 @@ matchVisits(junction);
                 endsByHash.values().stream().flatMap(List::stream).toList();
         if (otherStarts.size() == 1 && otherEnds.size() == 1) {
             linkVisits(junction, otherStarts.getFirst(), otherEnds.getFirst());
-} else if (junction.hashBefore.isPresent() && junction.hashAfter.isPresent() && starts.size() == 2 && ends.size() == 2) {
-// The first row must have left before the second could arrive.
-linkVisits(junction, starts.getFirst(), ends.getFirst());
-linkVisits(junction, starts.getLast(), ends.getLast());
-}
+        } else if (junction.hashBefore.isPresent()
+                && junction.hashAfter.isPresent()
+                && starts.size() == 2
+                && ends.size() == 2) {
+            // The first row must have left before the second could arrive.
+            linkVisits(junction, starts.getFirst(), ends.getFirst());
+            linkVisits(junction, starts.getLast(), ends.getLast());
+        }
     }
 
     private void linkVisits(Junction junction, Visit start, Visit end) {
@@ -171,9 +176,9 @@ linkVisits(junction, starts.getLast(), ends.getLast());
             lastUpdates.add(arrival);
         } else if (departure != null) {
             firstUpdates.add(departure);
-} else {
-junction.keepsRow = true;
-}
+        } else {
+            junction.keepsRow = true;
+        }
     }
 
     private static byte[] copyBytes(ByteBuffer buffer) {

@@ -34,8 +34,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares traced keys with a model in which each row has a serial number. The records of a batch have no order. */
 class KeyLogTest {
     private static final int KEY_COUNT = 12;
-    private static final Table TABLE = new Table(1, "public", "item",
-            List.of(createColumn(1, "id"), createColumn(2, "serial"), createColumn(3, "version")), List.of(0), List.of(), List.of());
+    private static final Table TABLE = new Table(
+            1,
+            "public",
+            "item",
+            List.of(createColumn(1, "id"), createColumn(2, "serial"), createColumn(3, "version")),
+            List.of(0),
+            List.of(),
+            List.of());
 
     @TempDir
     private Path directory;
@@ -61,18 +67,23 @@ class KeyLogTest {
         loadItems();
         try (KeyLog log = openLog(1)) {
             for (int batch = 0; batch < 8; batch++) {
-                commitBatch(log, random, () -> random.ints(1 + random.nextInt(12), 0, 10).forEach(action -> writeRow(random, action > 0)));
+                commitBatch(
+                        log,
+                        random,
+                        () -> random.ints(1 + random.nextInt(12), 0, 10)
+                                .forEach(action -> writeRow(random, action > 0)));
             }
         }
 
         try (KeyLog log = openLog(states.size())) {
             for (int horizon = 1; horizon <= states.size(); horizon++) {
                 Map<Long, Long> expected = new HashMap<>();
-                states.get(horizon - 1).forEach((previousKey, previous) -> items.forEach((key, item) -> {
-                    if (item.serial() == previous.serial()) {
-                        expected.put(key, previousKey);
-                    }
-                }));
+                states.get(horizon - 1)
+                        .forEach((previousKey, previous) -> items.forEach((key, item) -> {
+                            if (item.serial() == previous.serial()) {
+                                expected.put(key, previousKey);
+                            }
+                        }));
                 Map<Long, Long> traced = traceKeys(log, horizon);
                 assertThat(expected).containsAllEntriesOf(traced);
             }
@@ -179,7 +190,8 @@ class KeyLogTest {
         KeyUpdates updates = new KeyUpdates();
         records.forEach(record -> updates.addRecord(TABLE, record.getKey(), record.getValue()));
         records.clear();
-        KeyRecorder recorder = new KeyRecorder(log, KeyEvidence.forUpdates(updates), new LastState(), new Position(1, states.size(), 0));
+        KeyRecorder recorder = new KeyRecorder(
+                log, KeyEvidence.forUpdates(updates), new LastState(), new Position(1, states.size(), 0));
         states.add(Map.copyOf(items));
         recorder.finishBatch(new Position(1, states.size(), 0));
     }
@@ -188,9 +200,13 @@ class KeyLogTest {
     private Map<Long, Long> traceKeys(KeyLog log, long horizon) {
         Map<Long, Long> previousKeys = new HashMap<>();
         items.keySet().forEach(key -> previousKeys.put(key, key));
-        List<byte[]> keys = items.entrySet().stream().map(entry -> RowWriter.encodeKey(TABLE, createRow(entry.getKey(), entry.getValue()))).toList();
+        List<byte[]> keys = items.entrySet().stream()
+                .map(entry -> RowWriter.encodeKey(TABLE, createRow(entry.getKey(), entry.getValue())))
+                .toList();
         for (KeyOrigin origin : log.createTracer(TABLE, horizon, states.size()).traceKeys(keys)) {
-            previousKeys.compute(parseKey(origin.key()), (_, _) -> origin.kind() == KeyOrigin.Kind.KNOWN ? parseKey(origin.previousKey()) : null);
+            previousKeys.compute(
+                    parseKey(origin.key()),
+                    (_, _) -> origin.kind() == KeyOrigin.Kind.KNOWN ? parseKey(origin.previousKey()) : null);
         }
         previousKeys.values().retainAll(states.get((int) horizon - 1).keySet());
         return previousKeys;

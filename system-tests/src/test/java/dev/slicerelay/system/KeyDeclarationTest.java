@@ -1,14 +1,14 @@
 package dev.slicerelay.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.RelayProcess;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import dev.slicerelay.testkit.CommandResult;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,8 @@ class KeyDeclarationTest {
         fixture.awaitExactSlices();
 
         assertShelves("11|null", "12|null", "13|null");
-        assertThat(office.getDatabase().queryRows("SELECT value FROM _slicerelay_local_value")).containsExactlyInAnyOrder("s1", "s2", "s3");
+        assertThat(office.getDatabase().queryRows("SELECT value FROM _slicerelay_local_value"))
+                .containsExactlyInAnyOrder("s1", "s2", "s3");
     }
 
     @Test
@@ -76,7 +77,9 @@ class KeyDeclarationTest {
         CommandResult unknownColumn = cluster.runCommand("declare", "key", "item", "--by", "nmae");
         assertThat(unknownColumn.exitStatus()).isNotZero();
         assertThat(unknownColumn.stderr()).contains("no column \"nmae\"");
-        assertThat(cluster.runHelperCommand("declare", "key", "item", "--copy", "--none").exitStatus()).isNotZero();
+        assertThat(cluster.runHelperCommand("declare", "key", "item", "--copy", "--none")
+                        .exitStatus())
+                .isNotZero();
         cluster.runCommand("declare", "key", "item", "--by", "name").requireSuccess();
         cluster.waitForOffices(List.of(restarted));
 
@@ -91,10 +94,12 @@ class KeyDeclarationTest {
 
     private void awaitRequest() {
         await().atMost(ClusterFixture.TIMEOUT)
-                .until(() -> cluster.runHelperCommand("status").stdout().contains("slicerelay declare key item --copy"));
+                .until(() ->
+                        cluster.runHelperCommand("status").stdout().contains("slicerelay declare key item --copy"));
     }
 
     private void assertShelves(String... expectedRows) {
-        assertThat(office.getDatabase().queryRows("SELECT id, shelf FROM item ORDER BY id")).containsExactly(expectedRows);
+        assertThat(office.getDatabase().queryRows("SELECT id, shelf FROM item ORDER BY id"))
+                .containsExactly(expectedRows);
     }
 }

@@ -149,21 +149,28 @@ class KeyRenumberingTest {
         assertThat(listParentIdsAfterCopy(formatNewColumn("id"))).containsExactly("2");
     }
 
-void declaredCopyKeepsTheChildOfARetainedRow() {
-fixture.allowWarning("nothing proves which rows");
-Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
-office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (2)");
-deliverSql("UPDATE item SET name = 'same', price = 0 WHERE id < 4");
-deliverSql("UPDATE item SET branch_id = 2 WHERE id = 2");
+    @Test
+    void declaredCopyKeepsTheChildOfARetainedRow() {
+        fixture.allowWarning("nothing proves which rows");
+        Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
+        office.execute("CREATE TABLE note (item_id int REFERENCES item (id)); INSERT INTO note VALUES (2)");
+        deliverSql("UPDATE item SET name = 'same', price = 0 WHERE id < 4");
+        deliverSql("UPDATE item SET branch_id = 2 WHERE id = 2");
 
-fixture.commitSql("ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING id;" + REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
-Polling.waitUntil("status shows the command", ClusterFixture.TIMEOUT, () -> cluster.runHelperCommand("status").stdout().contains("slicerelay declare key item --copy"));
-cluster.runHelperCommand("declare", "key", "item", "--copy").requireSuccess();
-cluster.waitForOffices(cluster.getOffices());
+        fixture.commitSql("ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING id;"
+                + REPLACE_KEY + ADD_FOREIGN_KEY + "; UPDATE item SET id = 5 WHERE id = 4");
+        Polling.waitUntil(
+                "status shows the command",
+                ClusterFixture.TIMEOUT,
+                () -> cluster.runHelperCommand("status").stdout().contains("slicerelay declare key item --copy"));
+        cluster.runHelperCommand("declare", "key", "item", "--copy").requireSuccess();
+        cluster.waitForOffices(cluster.getOffices());
 
-assertThat(office.queryRows("SELECT id, shelf FROM item ORDER BY id")).containsExactly("1|n1", "2|n2", "3|n3", "5|n4");
-assertThat(office.queryRows("SELECT id FROM note JOIN item ON id = item_id")).containsExactly("2");
-}
+        assertThat(office.queryRows("SELECT id, shelf FROM item ORDER BY id"))
+                .containsExactly("1|n1", "2|n2", "3|n3", "5|n4");
+        assertThat(office.queryRows("SELECT id FROM note JOIN item ON id = item_id"))
+                .containsExactly("2");
+    }
 
     private List<String> listParentIdsAfterCopy(String copySql) {
         Database office = startOffice(DatabaseKind.SQLITE).getDatabase();
@@ -256,7 +263,7 @@ assertThat(office.queryRows("SELECT id FROM note JOIN item ON id = item_id")).co
 
     private void assertNoteKeepsItsParent(Database office) {
         deliverSql("UPDATE item SET branch_id = 1 WHERE name = 'n4'");
-assertThat(cluster.runHelperCommand("parked", "list").stdout()).contains("formerly 3");
+        assertThat(cluster.runHelperCommand("parked", "list").stdout()).contains("formerly 3");
         String parentColumn = office.queryRows("SELECT \"to\" FROM pragma_foreign_key_list('note')")
                 .getFirst();
         assertThat(office.queryRows("SELECT name FROM note JOIN item ON item_id = " + parentColumn))

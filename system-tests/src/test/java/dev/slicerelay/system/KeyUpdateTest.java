@@ -103,35 +103,39 @@ class KeyUpdateTest {
     }
 
     @Test
-void castsOfAKeyNeedNoDeclaration() {
-fixture.commitSql("""
+    void castsOfAKeyNeedNoDeclaration() {
+        fixture.commitSql("""
         CREATE TABLE day (id date PRIMARY KEY, name text); INSERT INTO day VALUES ('2024-01-01', 'a'), ('2024-01-03', 'b');
         CREATE TABLE token (id text PRIMARY KEY, name text, size int); INSERT INTO token VALUES (md5('a'), 'a'), (md5('b'), 'b')""");
-fixture.installRules("{offices: branch, rules: [{table: day, all_offices: true}, {table: token, all_offices: true}]}", "--allow-removal");
-sqlite = cluster.startOffice("1", DatabaseKind.SQLITE);
-postgres = cluster.startOffice("2", DatabaseKind.POSTGRESQL);
-fixture.awaitExactSlices();
-for (OfficeProcess office : List.of(sqlite, postgres)) {
-office.getDatabase().execute("""
+        fixture.installRules(
+                "{offices: branch, rules: [{table: day, all_offices: true}, {table: token, all_offices: true}]}",
+                "--allow-removal");
+        sqlite = cluster.startOffice("1", DatabaseKind.SQLITE);
+        postgres = cluster.startOffice("2", DatabaseKind.POSTGRESQL);
+        fixture.awaitExactSlices();
+        for (OfficeProcess office : List.of(sqlite, postgres)) {
+            office.getDatabase().execute("""
         ALTER TABLE day ADD shelf text; UPDATE day SET shelf = name; ALTER TABLE token ADD shelf text; UPDATE token SET shelf = name;
         CREATE TABLE note (day_id date REFERENCES day (id)); INSERT INTO note SELECT id FROM day WHERE name = 'b'""");
-}
-postgres.stop();
+        }
+        postgres.stop();
 
-deliverSql("UPDATE day SET id = id + 1");
-deliverSql("ALTER TABLE day ALTER id TYPE timestamp; ALTER TABLE token ALTER id TYPE uuid USING id::uuid");
-deliverSql("ALTER TABLE day ALTER id TYPE timestamptz USING id AT TIME ZONE 'UTC'; UPDATE token SET size = 1");
-postgres.start();
+        deliverSql("UPDATE day SET id = id + 1");
+        deliverSql("ALTER TABLE day ALTER id TYPE timestamp; ALTER TABLE token ALTER id TYPE uuid USING id::uuid");
+        deliverSql("ALTER TABLE day ALTER id TYPE timestamptz USING id AT TIME ZONE 'UTC'; UPDATE token SET size = 1");
+        postgres.start();
 
-fixture.awaitExactSlices();
-for (OfficeProcess office : List.of(sqlite, postgres)) {
-assertThat(office.getDatabase().queryRows("SELECT shelf || name FROM day UNION ALL SELECT shelf || name FROM token"))
-.containsExactlyInAnyOrder("aa", "bb", "aa", "bb");
-assertThat(office.getDatabase().queryRows("SELECT name FROM day JOIN note ON id = day_id")).containsExactly("b");
-}
-}
+        fixture.awaitExactSlices();
+        for (OfficeProcess office : List.of(sqlite, postgres)) {
+            assertThat(office.getDatabase()
+                            .queryRows("SELECT shelf || name FROM day UNION ALL SELECT shelf || name FROM token"))
+                    .containsExactlyInAnyOrder("aa", "bb", "aa", "bb");
+            assertThat(office.getDatabase().queryRows("SELECT name FROM day JOIN note ON id = day_id"))
+                    .containsExactly("b");
+        }
+    }
 
-private void startOffices() {
+    private void startOffices() {
         sqlite = cluster.startOffice("1", DatabaseKind.SQLITE);
         postgres = cluster.startOffice("2", DatabaseKind.POSTGRESQL);
         fixture.awaitExactSlices();

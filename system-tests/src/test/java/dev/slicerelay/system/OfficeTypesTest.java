@@ -124,25 +124,27 @@ class OfficeTypesTest {
     }
 
     @Test
-void localIndexFollowsAChangeBetweenExtensionTypes() {
+    void localIndexFollowsAChangeBetweenExtensionTypes() {
 
-String extensions = "CREATE EXTENSION ltree; CREATE EXTENSION cube; CREATE EXTENSION seg;";
-database.execute(extensions);
-startOffices();
-changeSource(extensions + "ALTER TABLE ticket ADD area ltree; UPDATE ticket SET area = id::text::ltree");
-await().atMost(ClusterFixture.TIMEOUT).until(() -> database.queryRows("SELECT pg_typeof(area)::text FROM ticket").contains("ltree"));
-database.execute("CREATE INDEX ticket_area ON ticket USING gist (area)");
+        String extensions = "CREATE EXTENSION ltree; CREATE EXTENSION cube; CREATE EXTENSION seg;";
+        database.execute(extensions);
+        startOffices();
+        changeSource(extensions + "ALTER TABLE ticket ADD area ltree; UPDATE ticket SET area = id::text::ltree");
+        await().atMost(ClusterFixture.TIMEOUT)
+                .until(() -> database.queryRows("SELECT pg_typeof(area)::text FROM ticket")
+                        .contains("ltree"));
+        database.execute("CREATE INDEX ticket_area ON ticket USING gist (area)");
 
-changeSource("ALTER TABLE ticket ALTER area TYPE cube USING area::text::cube");
-assertSameResult("SELECT concat_ws(' ', pg_typeof(area), area) FROM ticket WHERE area @> '2'");
+        changeSource("ALTER TABLE ticket ALTER area TYPE cube USING area::text::cube");
+        assertSameResult("SELECT concat_ws(' ', pg_typeof(area), area) FROM ticket WHERE area @> '2'");
 
-// No value of the previous type is valid in this one.
-changeSource("ALTER TABLE ticket ALTER area TYPE seg USING (id || ' .. 9')::seg");
-assertSameResult("SELECT concat_ws(' ', pg_typeof(area), area) FROM ticket WHERE area @> '1'");
-assertThat(database.queryRows("SELECT indexname::text FROM pg_indexes")).contains("ticket_area");
-}
+        // No value of the previous type is valid in this one.
+        changeSource("ALTER TABLE ticket ALTER area TYPE seg USING (id || ' .. 9')::seg");
+        assertSameResult("SELECT concat_ws(' ', pg_typeof(area), area) FROM ticket WHERE area @> '1'");
+        assertThat(database.queryRows("SELECT indexname::text FROM pg_indexes")).contains("ticket_area");
+    }
 
-private OfficeProcess startOffices() {
+    private OfficeProcess startOffices() {
         fixture.commitSql(SCHEMA);
         fixture.installRules(
                 "{offices: branch, rules: [{table: ticket, all_offices: true}, {table: login, all_offices: true}]}");

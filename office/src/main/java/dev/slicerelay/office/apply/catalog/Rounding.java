@@ -24,7 +24,9 @@ public final class Rounding {
     public static boolean mayRound(Column from, Column to) {
         return switch (to.kind()) {
             case INTEGER -> from.kind() != ValueKind.INTEGER && from.kind() != ValueKind.BOOLEAN;
-            case TEXT -> !to.sqlType().matches("text|character varying(\\(\\d+\\))?") || (to.userType() != null && !to.hasEnumType());
+            case TEXT ->
+                !to.sqlType().matches("text|character varying(\\(\\d+\\))?")
+                        || (to.userType() != null && !to.hasEnumType());
             case PADDED_TEXT, BYTES -> false;
             default -> true;
         };

@@ -41,7 +41,6 @@ public interface DeferredTypes {
         return false;
     }
 
-
     default boolean needsWiderType(Table table, Column column) {
         return false;
     }

@@ -71,10 +71,12 @@ final class UnkeyedRowList {
         if (cursor >= 0) {
             OfficeDatabase.ExceptionPage page = stateTables.readExceptionPage(schema, cursor, limit);
             if (!page.last() || entries.isEmpty()) {
-return page;
-}
-// An empty page that is not the last would announce a change of the list.
-return page.entries().isEmpty() ? readPage(stateTables, schema, -1, limit) : new OfficeDatabase.ExceptionPage(page.entries(), -1, false);
+                return page;
+            }
+            // An empty page that is not the last would announce a change of the list.
+            return page.entries().isEmpty()
+                    ? readPage(stateTables, schema, -1, limit)
+                    : new OfficeDatabase.ExceptionPage(page.entries(), -1, false);
         }
         int start = (int) Math.min(~cursor, entries.size());
         int end = Math.min(start + limit, entries.size());

@@ -34,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,7 +144,9 @@ final class WorkExecutor {
             @Nullable KeyMigration keys)
             throws SQLException {
         if (!(attempt.strategy() instanceof ApplyStrategy.Isolating)
-                || (work.keys().listTables().isEmpty() && !unkeyedRows.hasTables() && (keys == null || !keys.hasReplacedKeys()))) {
+                || (work.keys().listTables().isEmpty()
+                        && !unkeyedRows.hasTables()
+                        && (keys == null || !keys.hasReplacedKeys()))) {
             work.action().accept(applier);
             return;
         }

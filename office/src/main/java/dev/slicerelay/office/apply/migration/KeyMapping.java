@@ -34,7 +34,7 @@ final class KeyMapping implements AutoCloseable {
     private final SqlSession session;
     private boolean isCopy;
     private boolean isRenumbered;
-private boolean hasOnlyCopiedKeys;
+    private boolean hasOnlyCopiedKeys;
 
     /**
      * A stored row. All keys are encoded, and all but {@code previousKey} have the new key's columns.
@@ -120,8 +120,8 @@ private boolean hasOnlyCopiedKeys;
         isRenumbered |=
                 !isCopy && session.hasRows("SELECT 1 FROM stored WHERE is_paired AND new_key IS NOT copied_key");
         assignLeavingRows();
-hasOnlyCopiedKeys = isCopy && !session.hasRows("SELECT 1 FROM stored WHERE new_key <> copied_key");
-}
+        hasOnlyCopiedKeys = isCopy && !session.hasRows("SELECT 1 FROM stored WHERE new_key <> copied_key");
+    }
 
     private void pairByOrigins(DeliveredKeys.TableOrigins origins) throws SQLException {
         isCopy = origins.isCopy();
@@ -187,11 +187,11 @@ hasOnlyCopiedKeys = isCopy && !session.hasRows("SELECT 1 FROM stored WHERE new_k
     }
 
     /** As {@link #isCopy}, but false if an update has also changed the key of a stored row. */
-boolean hasOnlyCopiedKeys() {
-return hasOnlyCopiedKeys;
-}
+    boolean hasOnlyCopiedKeys() {
+        return hasOnlyCopiedKeys;
+    }
 
-/** Returns whether some row of the source is known to have a key with another text. */
+    /** Returns whether some row of the source is known to have a key with another text. */
     boolean isRenumbered() {
         return isRenumbered;
     }
@@ -242,10 +242,10 @@ return hasOnlyCopiedKeys;
     }
 
     boolean isDeliveredKey(byte[] newKey) throws SQLException {
-return session.hasRows("SELECT 1 FROM target WHERE new_key = ?", (Object) newKey);
-}
+        return session.hasRows("SELECT 1 FROM target WHERE new_key = ?", (Object) newKey);
+    }
 
-boolean isRenumberedKey(byte[] newKey) throws SQLException {
+    boolean isRenumberedKey(byte[] newKey) throws SQLException {
         return session.hasRows("SELECT 1 FROM stored WHERE new_key = ? AND previous_key <> new_key", (Object) newKey);
     }
 

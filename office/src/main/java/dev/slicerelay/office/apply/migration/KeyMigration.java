@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.migration;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.KeyDeclaration;
@@ -27,6 +26,7 @@ import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -184,10 +184,10 @@ public final class KeyMigration implements AutoCloseable {
     }
 
     public boolean hasReplacedKeys() {
-return !keysByTable.isEmpty();
-}
+        return !keysByTable.isEmpty();
+    }
 
-/** Returns whether this has written the new keys of table {@code tableIndex}. */
+    /** Returns whether this has written the new keys of table {@code tableIndex}. */
     public boolean hasReplacedKeys(int tableIndex) {
         return keysByTable.containsKey(tableIndex);
     }
@@ -230,19 +230,22 @@ return !keysByTable.isEmpty();
     }
 
     /** Returns the renumbered parents that the key of {@code childTable} references, by the referencing columns. */
-Map<List<Integer>, KeyMapping> findKeyParents(Schema schema, int childTable) {
-Map<List<Integer>, KeyMapping> parents = new LinkedHashMap<>();
-for (MovedReference reference : movedReferences) {
-KeyMapping keys = keysByTable.get(reference.parentTable());
-if (reference.childTable() == childTable && keys != null && !keys.isCopy() && reference.keepsEncoding()
-&& schema.getTable(childTable).keyColumns().containsAll(reference.childColumns())) {
-parents.put(reference.childColumns(), keys);
-}
-}
-return parents;
-}
+    Map<List<Integer>, KeyMapping> findKeyParents(Schema schema, int childTable) {
+        Map<List<Integer>, KeyMapping> parents = new LinkedHashMap<>();
+        for (MovedReference reference : movedReferences) {
+            KeyMapping keys = keysByTable.get(reference.parentTable());
+            if (reference.childTable() == childTable
+                    && keys != null
+                    && !keys.isCopy()
+                    && reference.keepsEncoding()
+                    && schema.getTable(childTable).keyColumns().containsAll(reference.childColumns())) {
+                parents.put(reference.childColumns(), keys);
+            }
+        }
+        return parents;
+    }
 
-/** Visits the deletes of the stored rows that have no successor. They follow the delivery's changes. */
+    /** Visits the deletes of the stored rows that have no successor. They follow the delivery's changes. */
     public void scanDeletes(BoundSchema schema, OutdatedReferences references, SqlConsumer<Message.Chunk> consumer)
             throws SQLException {
         for (Map.Entry<Integer, KeyMapping> entry : keysByTable.descendingMap().entrySet()) {

@@ -180,7 +180,8 @@ final class KeyReplacement {
     /** A comparison cannot compute such a column, but its local foreign keys and indexes can stay. */
     private boolean isConvertedInPlace(int index) {
         return !identity.hasValues(index)
-                && mapping.columns().get(index).retyped() && keys.hasOnlyCopiedKeys()
+                && mapping.columns().get(index).retyped()
+                && keys.hasOnlyCopiedKeys()
                 && !mapping.keyChanged()
                 && !mapping.hasReplacedKey()
                 && statements.hasUntypedColumns();

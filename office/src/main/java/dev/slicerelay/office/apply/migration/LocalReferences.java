@@ -76,7 +76,8 @@ final class LocalReferences {
             Optional<List<String>> movedColumns = reloads.findMovedColumns(key);
             if (movedColumns.isPresent()) {
                 target = movedColumns.get();
-            } else if (losesNames(key.parentColumns()) && !(isRenumbered && referencedColumns.isEmpty())
+            } else if (losesNames(key.parentColumns())
+                    && !(isRenumbered && referencedColumns.isEmpty())
                     && isCopiedByKey(key, !referencedColumns.isEmpty())) {
                 target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
             } else {
@@ -128,12 +129,14 @@ final class LocalReferences {
         }
     }
 
-/** Returns whether the source drops one of {@code columns}, or gives its name to another. Until then, an application may use it. */
-private boolean losesNames(List<String> columns) {
-List<String> newNames = columns.stream().map(this::findNewName).toList();
-return columns.stream().anyMatch(column -> local.findIndex(newNames, column) < 0 && mapping.hasColumnName(column))
-|| mapping.listRemovedColumns().stream().anyMatch(column -> local.findIndex(columns, column.name()) >= 0);
-}
+    /** Returns whether the source drops one of {@code columns}, or gives its name to another. Until then, an application may use it. */
+    private boolean losesNames(List<String> columns) {
+        List<String> newNames = columns.stream().map(this::findNewName).toList();
+        return columns.stream()
+                        .anyMatch(column -> local.findIndex(newNames, column) < 0 && mapping.hasColumnName(column))
+                || mapping.listRemovedColumns().stream()
+                        .anyMatch(column -> local.findIndex(columns, column.name()) >= 0);
+    }
 
     /** If the key takes the names of columns that are dropped, it need equal them only in the rows that are referenced. */
     private boolean isCopiedByKey(LocalForeignKey foreignKey, boolean dropsColumn) throws SQLException {

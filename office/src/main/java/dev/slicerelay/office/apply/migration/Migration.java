@@ -281,7 +281,7 @@ public final class Migration {
             }
             boolean isCompared = local.findIndex(keyColumns, previous.name()) >= 0
                     || schema.listComparedColumns(tableIndex).contains(index);
-            
+
             OriginalValues values = new OriginalValues(dialect, tableIndex, index);
             values.saveValues(
                     local,

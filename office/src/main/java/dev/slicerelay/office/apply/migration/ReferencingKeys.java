@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.migration;
 
-import dev.slicerelay.office.apply.catalog.Labels;
 import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -8,6 +7,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.Labels;
 import dev.slicerelay.office.apply.rows.DeliveredRows;
 import dev.slicerelay.office.apply.rows.LocalData;
 import dev.slicerelay.office.apply.rows.PendingChanges;
@@ -37,13 +37,15 @@ final class ReferencingKeys {
     }
 
     /** Returns the updates that must accompany the {@code delivered} ones. */
-    List<KeyOrigin> listUpdates(List<KeyOrigin> delivered, Iterable<Message.Chunk> chunks, PendingChanges pending) throws SQLException {
+    List<KeyOrigin> listUpdates(List<KeyOrigin> delivered, Iterable<Message.Chunk> chunks, PendingChanges pending)
+            throws SQLException {
         Set<ByteBuffer> takenKeys = new HashSet<>();
         delivered.forEach(origin -> takenKeys.add(ByteBuffer.wrap(origin.key())));
         Set<ByteBuffer> leavingKeys = new LinkedHashSet<>();
         pending.scanDeletedKeys(table.getIndex(), key -> leavingKeys.add(ByteBuffer.wrap(key)));
         DeliveredRows.scanKeys(table.getSchema(), table.getIndex(), chunks, (operation, key) -> {
-            if (operation == Operation.DELETE || (operation == Operation.UPDATE && takenKeys.contains(ByteBuffer.wrap(key)))) {
+            if (operation == Operation.DELETE
+                    || (operation == Operation.UPDATE && takenKeys.contains(ByteBuffer.wrap(key)))) {
                 leavingKeys.add(ByteBuffer.wrap(key));
             }
         });
@@ -61,16 +63,20 @@ final class ReferencingKeys {
         return updates;
     }
 
-    private byte[] mapReference(byte[] storedKey, byte[] key, List<Integer> columns, KeyMapping parents) throws SQLException {
+    private byte[] mapReference(byte[] storedKey, byte[] key, List<Integer> columns, KeyMapping parents)
+            throws SQLException {
         Table definition = table.getTable();
         Row row = RowReader.forKeys(definition).wrap(key);
-        List<Integer> positions = columns.stream().map(definition.keyColumns()::indexOf).toList();
+        List<Integer> positions =
+                columns.stream().map(definition.keyColumns()::indexOf).toList();
         byte[] previousParent = RowWriter.encodeColumns(row, positions);
         byte[] parentKey = parents.mapKey(previousParent);
         if (parentKey == null) {
-            if (parents.isDeliveredKey(previousParent) && localData.hasLocalChild(table, table.createKeyBatch(List.of(storedKey), element -> element))) {
-                throw new OfficeDatabaseException("local rows retain " + Labels.formatLabel(definition, storedKey)
-                        + ", whose parent has left, and another parent now has the number in its key; change or delete those rows");
+            if (parents.isDeliveredKey(previousParent)
+                    && localData.hasLocalChild(table, table.createKeyBatch(List.of(storedKey), element -> element))) {
+                throw new OfficeDatabaseException(
+                        "local rows retain " + Labels.formatLabel(definition, storedKey)
+                                + ", whose parent has left, and another parent now has the number in its key; change or delete those rows");
             }
             return key;
         }

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.migration;
 
-import org.jspecify.annotations.Nullable;
-import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.KeyOrigin;
@@ -19,6 +17,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.DeliveredRows;
 import dev.slicerelay.office.apply.rows.KeyUpdater;
 import dev.slicerelay.office.apply.rows.LocalData;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;
@@ -32,7 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the {@link KeyOrigin}s that a {@link KeyUpdater} must apply, in the tables whose keys keep their columns. */
 public final class UpdatedKeys {
@@ -64,27 +63,34 @@ public final class UpdatedKeys {
         return index == SchemaDiff.ABSENT ? Optional.empty() : Optional.of(stored.getTable(index));
     }
 
-/** Follows the changes of columns. Skips the tables whose keys {@code migration} has replaced. */
-public void updateKeys(BoundSchema schema, KeyUpdater updater, PendingChanges pending, @Nullable KeyMigration migration) throws SQLException {
-LocalData localData = new LocalData(dialect, schema.getCatalog(), schema.getSchema());
-for (int index : migration == null ? deliveredKeys.listTables() : BoundTable.listIndexes(schema.getTables())) {
-BoundTable table = schema.getTable(index);
-Map<List<Integer>, KeyMapping> parents = migration == null ? Map.of() : migration.findKeyParents(schema.getSchema(), index);
-if ((parents.isEmpty() && !deliveredKeys.listTables().contains(index)) || (migration != null && migration.hasReplacedKeys(index)) || !localData.mayLoseLocalData(table.getLocal().name())) {
-continue;
-}
-Optional<Table> previous = findPrevious(schema.getSchema(), index);
-Optional<DeliveredKeys.TableOrigins> delivered = previous.flatMap(found -> deliveredKeys.findOrigins(index, found));
-List<KeyOrigin> origins = new ArrayList<>();
-if (delivered.isPresent()) {
-origins.addAll(listOrigins(table, KeyFormat.forTable(previous.orElseThrow()), delivered.get(), localData));
-}
-if (!parents.isEmpty()) {
-origins.addAll(new ReferencingKeys(table, parents, localData).listUpdates(origins, chunks, pending));
-}
-updater.updateKeys(index, origins);
-}
-}
+    /** Follows the changes of columns. Skips the tables whose keys {@code migration} has replaced. */
+    public void updateKeys(
+            BoundSchema schema, KeyUpdater updater, PendingChanges pending, @Nullable KeyMigration migration)
+            throws SQLException {
+        LocalData localData = new LocalData(dialect, schema.getCatalog(), schema.getSchema());
+        for (int index : migration == null ? deliveredKeys.listTables() : BoundTable.listIndexes(schema.getTables())) {
+            BoundTable table = schema.getTable(index);
+            Map<List<Integer>, KeyMapping> parents =
+                    migration == null ? Map.of() : migration.findKeyParents(schema.getSchema(), index);
+            if ((parents.isEmpty() && !deliveredKeys.listTables().contains(index))
+                    || (migration != null && migration.hasReplacedKeys(index))
+                    || !localData.mayLoseLocalData(table.getLocal().name())) {
+                continue;
+            }
+            Optional<Table> previous = findPrevious(schema.getSchema(), index);
+            Optional<DeliveredKeys.TableOrigins> delivered =
+                    previous.flatMap(found -> deliveredKeys.findOrigins(index, found));
+            List<KeyOrigin> origins = new ArrayList<>();
+            if (delivered.isPresent()) {
+                origins.addAll(
+                        listOrigins(table, KeyFormat.forTable(previous.orElseThrow()), delivered.get(), localData));
+            }
+            if (!parents.isEmpty()) {
+                origins.addAll(new ReferencingKeys(table, parents, localData).listUpdates(origins, chunks, pending));
+            }
+            updater.updateKeys(index, origins);
+        }
+    }
 
     private List<KeyOrigin> listOrigins(
             BoundTable table, KeyFormat previousFormat, DeliveredKeys.TableOrigins delivered, LocalData localData)
@@ -98,8 +104,8 @@ updater.updateKeys(index, origins);
                     ? previousFormat.convertKey(origin.previousKey(), format)
                     : null;
             if (previousKey != null) {
-previousKey = previousFormat.equals(format) ? previousKey : findStoredKey(table, previousKey);
-claimedKeys.add(ByteBuffer.wrap(previousKey));
+                previousKey = previousFormat.equals(format) ? previousKey : findStoredKey(table, previousKey);
+                claimedKeys.add(ByteBuffer.wrap(previousKey));
                 origins.add(KeyOrigin.forKnownRow(origin.key(), previousKey));
             } else if (origin.kind() == KeyOrigin.Kind.NEW) {
                 origins.add(origin);
@@ -114,15 +120,19 @@ claimedKeys.add(ByteBuffer.wrap(previousKey));
     }
 
     /** The conversion of a column may have given {@code key} another spelling, as that of a text to uuid does. */
-private byte[] findStoredKey(BoundTable table, byte[] key) throws SQLException {
-byte[][] storedKey = {key};
-dialect.getTransactions().runInSavepoint(() -> dialect.getRowStatements().findMatches(
-table.getRowLookup(), table.createKeyBatch(List.of(key), element -> element),
-(_, result) -> storedKey[0] = RowWriter.extractKey(table.getTable(), table.getRowDecoder().mapRow(result))));
-return storedKey[0];
-}
+    private byte[] findStoredKey(BoundTable table, byte[] key) throws SQLException {
+        byte[][] storedKey = {key};
+        dialect.getTransactions()
+                .runInSavepoint(() -> dialect.getRowStatements()
+                        .findMatches(
+                                table.getRowLookup(),
+                                table.createKeyBatch(List.of(key), element -> element),
+                                (_, result) -> storedKey[0] = RowWriter.extractKey(
+                                        table.getTable(), table.getRowDecoder().mapRow(result))));
+        return storedKey[0];
+    }
 
-/** Returns the declared origins of the delivered rows with {@code unknownKeys}. Throws if local data needs a declaration that is missing. */
+    /** Returns the declared origins of the delivered rows with {@code unknownKeys}. Throws if local data needs a declaration that is missing. */
     private List<KeyOrigin> identifyRows(
             BoundTable table, Set<ByteBuffer> unknownKeys, Set<ByteBuffer> claimedKeys, LocalData localData)
             throws SQLException {

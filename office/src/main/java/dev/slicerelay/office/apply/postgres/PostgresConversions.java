@@ -29,10 +29,10 @@ final class PostgresConversions {
 
     /** Returns the narrowest type that holds the values of two others. */
     static String selectCommonType(String first, String second) {
-if (second.startsWith("money")) {
-// Money is read through a cast to numeric, which a text could fail.
-return second.replace("money", "numeric");
-}
+        if (second.startsWith("money")) {
+            // Money is read through a cast to numeric, which a text could fail.
+            return second.replace("money", "numeric");
+        }
         if (INTEGER_TYPES.contains(first) && INTEGER_TYPES.contains(second)) {
             return INTEGER_TYPES.get(Math.max(INTEGER_TYPES.indexOf(first), INTEGER_TYPES.indexOf(second)));
         }
@@ -85,7 +85,9 @@ return second.replace("money", "numeric");
         boolean[] isRounded = new boolean[1];
         session.scanRows(
                 "SELECT * FROM (SELECT " + SqlText.quoteName(columnName) + "::text, "
-                        + formatConversion(columnName, type) + (type.startsWith("money") ? "::" + type.replace("money", "numeric") : "") + "::text FROM " + rowSource
+                        + formatConversion(columnName, type)
+                        + (type.startsWith("money") ? "::" + type.replace("money", "numeric") : "") + "::text FROM "
+                        + rowSource
                         + ") texts (original, converted) WHERE original <> converted",
                 result -> isRounded[0] = isRounded[0] || Rounding.isRounded(result.getString(1), result.getString(2)));
         return isRounded[0];

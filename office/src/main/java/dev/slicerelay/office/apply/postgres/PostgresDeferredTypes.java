@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import java.util.function.UnaryOperator;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MoneyText;
@@ -23,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,12 +129,10 @@ final class PostgresDeferredTypes implements DeferredTypes {
         }
     }
 
-    
     @Override
     public boolean requestWiderType(Table table, Column column) {
         return widenedColumns.add(new TableColumn(table, column));
     }
-
 
     @Override
     public boolean needsWiderType(Table table, Column column) {
@@ -148,17 +146,13 @@ final class PostgresDeferredTypes implements DeferredTypes {
         String commonType = PostgresConversions.selectCommonType(localType, to.sqlType());
         // A delivery writes a boolean as t or f.
         String textCast = to.kind() == ValueKind.BOOLEAN ? "::varchar(1)" : "::text";
-String name = SqlText.quoteName(to.name());
-// The original amounts are restored later, except those that are no numbers.
-UnaryOperator<String> formatValue = conversion -> MoneyText.isMoney(to)
-? conversion + "::" + commonType
-: "coalesce(" + conversion + textCast + ", " + name + "::text)::" + commonType;
-        SqlSession.SqlConsumer<String> retype = conversion -> new TableRewrite(dialect)
-                .retypeColumn(
-                        table,
-                        to.name(),
-                        commonType,
-                        formatValue.apply(conversion));
+        String name = SqlText.quoteName(to.name());
+        // The original amounts are restored later, except those that are no numbers.
+        UnaryOperator<String> formatValue = conversion -> MoneyText.isMoney(to)
+                ? conversion + "::" + commonType
+                : "coalesce(" + conversion + textCast + ", " + name + "::text)::" + commonType;
+        SqlSession.SqlConsumer<String> retype = conversion ->
+                new TableRewrite(dialect).retypeColumn(table, to.name(), commonType, formatValue.apply(conversion));
         if (isConvertible) {
             retype.accept(PostgresConversions.formatConversion(to.name(), to.sqlType()));
         } else {

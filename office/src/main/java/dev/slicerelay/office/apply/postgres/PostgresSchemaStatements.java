@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.office.apply.dialect.Transactions;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.CatalogIds;
@@ -272,21 +271,29 @@ final class PostgresSchemaStatements extends SchemaStatements {
         userTypes.getDeferredTypes().awaitOlderSnapshots();
     }
 
-public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
-TableRewrite rewrite = new TableRewrite(dialect);
-String type = userTypes.getInstalledType(column);
-SqlSession.SqlAction retypeAsDelivered = () -> rewrite.retypeColumn(table, column.name(), column.sqlType(), expression);
-if (type.equals(column.sqlType()) || !expression.equals(formatConversion(column.name(), column))) {
-retypeAsDelivered.run();
-return;
-}
-// A local index may be valid with two extension types, and not with text. The delivery replaces the values that the type refuses.
-SqlConsumer<String> retype = value -> rewrite.retypeColumn(table, column.name(), type, value);
-if (dialect.getTransactions().runInSavepoint(() -> retype.accept(PostgresConversions.formatConversion(column.name(), type))) != null
-&& dialect.getTransactions().runInSavepoint(retypeAsDelivered) != null) {
-new PostgresConversions(dialect).runWithConversion(column, new Column(column.id(), column.name(), column.kind(), 0, type, false), retype);
-}
-}
+    @Override
+    public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
+        TableRewrite rewrite = new TableRewrite(dialect);
+        String type = userTypes.getInstalledType(column);
+        SqlSession.SqlAction retypeAsDelivered =
+                () -> rewrite.retypeColumn(table, column.name(), column.sqlType(), expression);
+        if (type.equals(column.sqlType()) || !expression.equals(formatConversion(column.name(), column))) {
+            retypeAsDelivered.run();
+            return;
+        }
+        // A local index may be valid with two extension types, and not with text. The delivery replaces the values that
+        // the type refuses.
+        SqlConsumer<String> retype = value -> rewrite.retypeColumn(table, column.name(), type, value);
+        if (dialect.getTransactions()
+                                .runInSavepoint(
+                                        () -> retype.accept(PostgresConversions.formatConversion(column.name(), type)))
+                        != null
+                && dialect.getTransactions().runInSavepoint(retypeAsDelivered) != null) {
+            new PostgresConversions(dialect)
+                    .runWithConversion(
+                            column, new Column(column.id(), column.name(), column.kind(), 0, type, false), retype);
+        }
+    }
 
     @Override
     public void convertColumn(TableName table, Column from, Column to) throws SQLException {

@@ -90,12 +90,12 @@ final class PostgresUserTypes implements UserTypes {
     }
 
     /** As {@link #getColumnType}, but an enum is text until its labels are final. */
-String getInstalledType(Column column) {
-return column.hasEnumType() ? column.sqlType() : getColumnType(column);
-}
+    String getInstalledType(Column column) {
+        return column.hasEnumType() ? column.sqlType() : getColumnType(column);
+    }
 
-@Override
-public void prepareTypes(Schema stored, Schema next) throws SQLException {
+    @Override
+    public void prepareTypes(Schema stored, Schema next) throws SQLException {
         labelRenames = new EnumMigration(dialect, stored, next)
                 .prepareEnums(new InPlaceRenames(dialect, stored, next).selectRenames());
         enums = new LocalEnums(dialect).readEnums();
@@ -211,9 +211,12 @@ public void prepareTypes(Schema stored, Schema next) throws SQLException {
         List<ColumnConversion.Target> widerTargets = new ArrayList<>();
         for (MarkedColumn marked : columns) {
             PostgresConversions conversions = new PostgresConversions(dialect);
-String rowSource = dialect.readRowSource(marked.table());
-String installedType = getInstalledType(marked.column());
-String type = marked.column().userType() != null && conversions.canConvert(rowSource, marked.column().name(), installedType) ? installedType : marked.column().sqlType();
+            String rowSource = dialect.readRowSource(marked.table());
+            String installedType = getInstalledType(marked.column());
+            String type = marked.column().userType() != null
+                            && conversions.canConvert(rowSource, marked.column().name(), installedType)
+                    ? installedType
+                    : marked.column().sqlType();
             if (conversions.canConvert(rowSource, marked.column().name(), type)
                     && !conversions.roundsValue(rowSource, marked.column().name(), type)) {
                 finalTargets.add(marked.createTarget(type));

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import java.util.function.Predicate;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Finds what the application has attached to the rows of replicated tables. */
 public final class LocalData {
@@ -45,22 +45,22 @@ public final class LocalData {
     /** Returns whether the catalog allows local data on the rows of {@code table} or of a descendant, which would retain its parents. */
     public boolean mayHaveLocalData(TableName table) {
         return mayHaveLocalData(table, new HashSet<>(), local -> local.hasTriggers() || local.hasRules());
-}
+    }
 
-/** As {@link #mayHaveLocalData}, but a trigger counts only if a delete fires it. */
-public boolean mayLoseLocalData(TableName table) throws SQLException {
-List<TableName> triggerTables = new ArrayList<>();
-boolean hasData = mayHaveLocalData(table, new HashSet<>(), local -> {
-if (local.hasTriggers() || local.hasRules()) {
-triggerTables.add(local.name());
-}
-return false;
-});
-for (TableName name : triggerTables) {
-hasData = hasData || dialect.getSchemaStatements().hasDeleteTrigger(name);
-}
-return hasData;
-}
+    /** As {@link #mayHaveLocalData}, but a trigger counts only if a delete fires it. */
+    public boolean mayLoseLocalData(TableName table) throws SQLException {
+        List<TableName> triggerTables = new ArrayList<>();
+        boolean hasData = mayHaveLocalData(table, new HashSet<>(), local -> {
+            if (local.hasTriggers() || local.hasRules()) {
+                triggerTables.add(local.name());
+            }
+            return false;
+        });
+        for (TableName name : triggerTables) {
+            hasData = hasData || dialect.getSchemaStatements().hasDeleteTrigger(name);
+        }
+        return hasData;
+    }
 
     private boolean mayHaveLocalData(TableName name, Set<TableName> visited, Predicate<LocalTable> hasTrigger) {
         LocalTable local = catalog.findTable(name);
@@ -69,7 +69,8 @@ return hasData;
             return true;
         }
         return visited.add(local.name())
-                && (!local.managed() || hasTrigger.test(local)
+                && (!local.managed()
+                        || hasTrigger.test(local)
                         || !local.listLocalColumns(table).isEmpty()
                         || catalog.getForeignKeysTo(name).stream()
                                 .anyMatch(key -> mayHaveLocalData(key.child(), visited, hasTrigger)));

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -106,13 +106,16 @@ public final class PendingChanges implements AutoCloseable {
     }
 
     /** Visits the keys of the pending deletes from {@code table}. */
-public void scanDeletedKeys(int table, Consumer<byte[]> consumer) throws SQLException {
-for (Phase phase : mayHaveChanges(table) ? Phase.values() : new Phase[0]) {
-forEachInPhase(table, phase, batch -> batch.stream().filter(Change::isDelete).forEach(change -> consumer.accept(change.key)));
-}
-}
+    public void scanDeletedKeys(int table, Consumer<byte[]> consumer) throws SQLException {
+        for (Phase phase : mayHaveChanges(table) ? Phase.values() : new Phase[0]) {
+            forEachInPhase(
+                    table,
+                    phase,
+                    batch -> batch.stream().filter(Change::isDelete).forEach(change -> consumer.accept(change.key)));
+        }
+    }
 
-boolean mayHaveChanges(int table) {
+    boolean mayHaveChanges(int table) {
         return tablesWithChanges.get(table);
     }
 

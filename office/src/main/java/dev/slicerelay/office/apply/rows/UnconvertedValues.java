@@ -134,22 +134,22 @@ public final class UnconvertedValues {
         }
     }
 
-    
     private void requestWiderTypes(Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer)
             throws SQLException {
         boolean[] isRequested = new boolean[1];
         for (ConvertedColumn column : columns) {
             BoundTable table = schema.getTable(column.tableIndex());
             scanColumn(
-                        column,
-                        table,
-                        pending,
-                        writer,
-                        _ -> isRequested[0] |= dialect.getUserTypes()
-                                .getDeferredTypes()
-                                .requestWiderType(
-                                        table.getTable(),
-                                        table.getTable().columns().get(column.columnIndex()))); } for (OriginalValues values : originals) {
+                    column,
+                    table,
+                    pending,
+                    writer,
+                    _ -> isRequested[0] |= dialect.getUserTypes()
+                            .getDeferredTypes()
+                            .requestWiderType(
+                                    table.getTable(), table.getTable().columns().get(column.columnIndex())));
+        }
+        for (OriginalValues values : originals) {
             values.findAlteredRows(schema, pending);
             isRequested[0] |= values.requestWiderType(schema);
         }

@@ -326,6 +326,7 @@ class ColumnMigrationTest extends OfficeTestBase {
         checkRenumberedRows("item");
     }
 
+    @Test
     void localValuesStaySavedWhenTheRowsAreDeclaredNew() throws SQLException {
         loadReferencedItems("item: id integer; size integer");
         selectSchema("item: id#3 bigint; size integer");

@@ -45,6 +45,7 @@ class DroppedReferenceTest extends OfficeTestBase {
 
         KnownIssue.expectFailure(
                 "A retained child without its foreign key can get another parent",
+                "Expecting actual: [\"1\"]",
                 () -> assertThat(references).containsExactly("2"));
     }
 

@@ -1,12 +1,11 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import java.util.List;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.KeyDeclaration;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,8 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the relay's origins, a common key or a declaration identify a row across a change of the key. */
 class KeyOriginTest extends KeyChangeTestBase {
-private static final String LINE = "line: item_id bigint key > item.id; number integer key; label text";
-
+    private static final String LINE = "line: item_id bigint key > item.id; number integer key; label text";
 
     @ParameterizedTest
     @ValueSource(strings = {"id#3 bigint", "id#3 text", "new_id#3 text"})
@@ -167,108 +165,116 @@ private static final String LINE = "line: item_id bigint key > item.id; number i
                 .containsExactly("a");
     }
 
-@Test
-void foreignKeyStaysWithAColumnThatEqualsTheNewKeyByCoincidence() throws SQLException {
-loadItems("id integer", "1", "2");
-addNote("id", "integer", "1");
-office.setOrigins(true);
-migrateItems("id integer; serial integer key", "1|1", "2|2");
+    @Test
+    void foreignKeyStaysWithAColumnThatEqualsTheNewKeyByCoincidence() throws SQLException {
+        loadItems("id integer", "1", "2");
+        addNote("id", "integer", "1");
+        office.setOrigins(true);
+        migrateItems("id integer; serial integer key", "1|1", "2|2");
 
-office.deliverChanges("+item|50|3");
-office.executeSql("INSERT INTO note VALUES (50)");
-office.deliverChanges("-item|3");
+        office.deliverChanges("+item|50|3");
+        office.executeSql("INSERT INTO note VALUES (50)");
+        office.deliverChanges("-item|3");
 
-assertThat(office.listExceptions()).containsExactly("RETAINED item|3");
-}
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|3");
+    }
 
-@Test
-void reusedUniqueValueGetsNoLocalValue() throws SQLException {
-loadItems("id integer; number bigint unique", "1|1", "2|3", "3|2");
-office.setOrigins(false, "1>a", "2>b");
-migrateItems("code#3 text; number#2 bigint unique", "a|1", "b|3");
+    @Test
+    void reusedUniqueValueGetsNoLocalValue() throws SQLException {
+        loadItems("id integer; number bigint unique", "1|1", "2|3", "3|2");
+        office.setOrigins(false, "1>a", "2>b");
+        migrateItems("code#3 text; number#2 bigint unique", "a|1", "b|3");
 
-office.deliverChanges("+item|unrelated|2");
+        office.deliverChanges("+item|unrelated|2");
 
-assertShelves("code", "a|s1", "b|s2", "unrelated|null");
-}
+        assertShelves("code", "a|s1", "b|s2", "unrelated|null");
+    }
 
-@ParameterizedTest
-@CsvSource({"false, true", "true, true", "false, false"})
-void savedReferenceKeepsItsRenumberedParent(boolean isParentAbsent, boolean keepsName) throws SQLException {
-String part = "part: id integer";
-office.setSchema(TestSchemas.parseSchema("item: id integer; code text", part));
-office.reconcileRows("item|1|a", "item|2|b", "item|3|c", "part|1");
-office.executeSql("ALTER TABLE part ADD COLUMN spare_id integer REFERENCES item (id)", "UPDATE part SET spare_id = 2");
-office.deliverChanges("-part|1");
-office.deliverChanges(isParentAbsent ? List.of("-item|2", "-item|3") : List.of());
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "false, false"})
+    void savedReferenceKeepsItsRenumberedParent(boolean isParentAbsent, boolean keepsName) throws SQLException {
+        String part = "part: id integer";
+        office.setSchema(TestSchemas.parseSchema("item: id integer; code text", part));
+        office.reconcileRows("item|1|a", "item|2|b", "item|3|c", "part|1");
+        office.executeSql(
+                "ALTER TABLE part ADD COLUMN spare_id integer REFERENCES item (id)", "UPDATE part SET spare_id = 2");
+        office.deliverChanges("-part|1");
+        office.deliverChanges(isParentAbsent ? List.of("-item|2", "-item|3") : List.of());
 
-office.setSchema(TestSchemas.parseSchema("item: " + (keepsName ? "id" : "new_id") + "#4 integer; code#2 text", part));
-office.setOrigins(false, "1>1", "2>3", "3>2");
-if (isParentAbsent) {
-office.reconcileRows("item|1|a");
-}
-office.reconcileRows("item|1|a", "item|3|b", "item|2|c");
-office.deliverChanges("+part|1");
+        office.setSchema(
+                TestSchemas.parseSchema("item: " + (keepsName ? "id" : "new_id") + "#4 integer; code#2 text", part));
+        office.setOrigins(false, "1>1", "2>3", "3>2");
+        if (isParentAbsent) {
+            office.reconcileRows("item|1|a");
+        }
+        office.reconcileRows("item|1|a", "item|3|b", "item|2|c");
+        office.deliverChanges("+part|1");
 
-assertThat(office.queryRows("SELECT spare_id, code FROM part LEFT JOIN item ON spare_id = item." + office.readParentColumn("part")))
-.containsExactly(isParentAbsent ? "null|null" : "2|b");
-assertThat(listSavedValues()).hasSize(isParentAbsent ? 1 : 0);
-}
+        assertThat(office.queryRows("SELECT spare_id, code FROM part LEFT JOIN item ON spare_id = item."
+                        + office.readParentColumn("part")))
+                .containsExactly(isParentAbsent ? "null|null" : "2|b");
+        assertThat(listSavedValues()).hasSize(isParentAbsent ? 1 : 0);
+    }
 
-@Test
-void placeholderOfAnEarlierReleaseStaysUntilNothingRetainsIt() throws SQLException {
-loadItems("id text", "a", "~removed-0");
-addNote("id", "text", "'~removed-0'");
-office.deliverChanges("-item|~removed-0");
-office.editByHand("CREATE TABLE _slicerelay_placeholder (table_id bigint, row_key bytea, column_ids text, generated_index integer)");
-office.editByHand("INSERT INTO _slicerelay_local_value VALUES ('item', '\"id~placeholder\"', '[\"~removed-1\"]', 'shelf', 'old')");
+    @Test
+    void placeholderOfAnEarlierReleaseStaysUntilNothingRetainsIt() throws SQLException {
+        loadItems("id text", "a", "~removed-0");
+        addNote("id", "text", "'~removed-0'");
+        office.deliverChanges("-item|~removed-0");
+        office.editByHand(
+                "CREATE TABLE _slicerelay_placeholder (table_id bigint, row_key bytea, column_ids text, generated_index integer)");
+        office.editByHand(
+                "INSERT INTO _slicerelay_local_value VALUES ('item', '\"id~placeholder\"', '[\"~removed-1\"]', 'shelf', 'old')");
 
-office.restartOffice();
-migrateItems("id text; size integer", "a|1");
+        office.restartOffice();
+        migrateItems("id text; size integer", "a|1");
 
-assertShelves("id", "a|sa", "~removed-0|s~removed-0");
-office.executeSql("DELETE FROM note");
-office.retryExceptions();
-assertShelves("id", "a|sa");
-assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value")).containsExactlyInAnyOrder("old", "s~removed-0");
-}
+        assertShelves("id", "a|sa", "~removed-0|s~removed-0");
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        assertShelves("id", "a|sa");
+        assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value"))
+                .containsExactlyInAnyOrder("old", "s~removed-0");
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void retainedChildWhoseKeyHasTheReferenceKeepsItsParent(boolean leavesEarlier) throws SQLException {
-loadLines();
-office.deliverChanges(leavesEarlier ? List.of("-line|1|1") : List.of());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retainedChildWhoseKeyHasTheReferenceKeepsItsParent(boolean leavesEarlier) throws SQLException {
+        loadLines();
+        office.deliverChanges(leavesEarlier ? List.of("-line|1|1") : List.of());
 
-office.setOrigins(false, "1>2", "2>1");
-office.setOrigins(1, true, List.of("2|1>1|1"));
-office.setSchema(TestSchemas.parseSchema("item: id#3 bigint; name#2 text", LINE));
-office.reconcileRows("item|2|a", "item|1|b", "line|1|1|of b");
+        office.setOrigins(false, "1>2", "2>1");
+        office.setOrigins(1, true, List.of("2|1>1|1"));
+        office.setSchema(TestSchemas.parseSchema("item: id#3 bigint; name#2 text", LINE));
+        office.reconcileRows("item|2|a", "item|1|b", "line|1|1|of b");
 
-assertThat(office.queryRows("SELECT name, label, body FROM item JOIN line ON id = item_id JOIN note USING (item_id, number)"))
-.containsExactlyInAnyOrder("a|of a|of a", "b|of b|of b");
-assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED line|2");
-}
+        assertThat(
+                        office.queryRows(
+                                "SELECT name, label, body FROM item JOIN line ON id = item_id JOIN note USING (item_id, number)"))
+                .containsExactlyInAnyOrder("a|of a|of a", "b|of b|of b");
+        assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED line|2");
+    }
 
-@Test
-void retainedChildWhoseKeyWouldNameAnotherParentStopsTheDelivery() throws SQLException {
-loadLines();
-office.deliverChanges("-line|1|1", "-item|1");
-office.setSchema(TestSchemas.parseSchema("item: id#3 bigint; name#2 text", LINE));
+    @Test
+    void retainedChildWhoseKeyWouldNameAnotherParentStopsTheDelivery() throws SQLException {
+        loadLines();
+        office.deliverChanges("-line|1|1", "-item|1");
+        office.setSchema(TestSchemas.parseSchema("item: id#3 bigint; name#2 text", LINE));
 
-office.setOrigins(false, "2>1");
-assertThatThrownBy(() -> office.reconcileRows("item|1|b")).hasMessageContaining("local rows retain line(");
-office.executeSql("DELETE FROM note");
-office.setOrigins(false, "2>1");
-office.reconcileRows("item|1|b");
+        office.setOrigins(false, "2>1");
+        assertThatThrownBy(() -> office.reconcileRows("item|1|b")).hasMessageContaining("local rows retain line(");
+        office.executeSql("DELETE FROM note");
+        office.setOrigins(false, "2>1");
+        office.reconcileRows("item|1|b");
 
-assertThat(office.listExceptions()).isEmpty();
-}
+        assertThat(office.listExceptions()).isEmpty();
+    }
 
-private void loadLines() throws SQLException {
-office.setSchema(TestSchemas.parseSchema("item: id bigint; name text", LINE));
-office.reconcileRows("item|1|a", "item|2|b", "line|1|1|of a", "line|2|1|of b");
-office.executeSql(
-"CREATE TABLE note (item_id bigint, number integer, body text, FOREIGN KEY (item_id, number) REFERENCES line (item_id, number))",
-"INSERT INTO note SELECT * FROM line");
-}
+    private void loadLines() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; name text", LINE));
+        office.reconcileRows("item|1|a", "item|2|b", "line|1|1|of a", "line|2|1|of b");
+        office.executeSql(
+                "CREATE TABLE note (item_id bigint, number integer, body text, FOREIGN KEY (item_id, number) REFERENCES line (item_id, number))",
+                "INSERT INTO note SELECT * FROM line");
+    }
 }

@@ -2,13 +2,11 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,39 +45,43 @@ class OpenMigrationIssuesTest {
                 () -> assertThat(sizes).containsExactly("1", "2"));
     }
 
-void retainedRowKeepsAReferenceThatHasNoEquivalent() throws SQLException {
-office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
-office.setSchema(TestSchemas.parseSchema("item: id integer", "part: id integer; item_id integer > item.id"));
+    @Test
+    void retainedRowKeepsAReferenceThatHasNoEquivalent() throws SQLException {
+        office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
+        office.setSchema(TestSchemas.parseSchema("item: id integer", "part: id integer; item_id integer > item.id"));
 
-office.setOrigins(false, ">1");
-office.reconcileRows("item|1", "part|2|1");
+        office.setOrigins(false, ">1");
+        office.reconcileRows("item|1", "part|2|1");
 
-assertThat(office.queryRows("SELECT item_id FROM part ORDER BY id")).containsExactly("A", "1");
-office.restartOffice();
-office.deliverChanges("+item|2", "+part|3|2", "-part|2", "-item|1");
-assertThat(office.queryRows("SELECT item_id FROM part ORDER BY id")).containsExactly("A", "2");
-office.executeSql("DELETE FROM note");
-office.retryExceptions();
-office.retryExceptions();
-assertThat(office.queryRows("SELECT id, pg_typeof(item_id) FROM part")).containsExactly("3|integer");
-assertThat(office.queryRows("SELECT contype FROM pg_constraint WHERE conrelid = 'part'::regclass")).containsExactlyInAnyOrder("p", "f");
-assertThat(listWarningKinds()).isEmpty();
-}
+        assertThat(office.queryRows("SELECT item_id FROM part ORDER BY id")).containsExactly("A", "1");
+        office.restartOffice();
+        office.deliverChanges("+item|2", "+part|3|2", "-part|2", "-item|1");
+        assertThat(office.queryRows("SELECT item_id FROM part ORDER BY id")).containsExactly("A", "2");
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        office.retryExceptions();
+        assertThat(office.queryRows("SELECT id, pg_typeof(item_id) FROM part")).containsExactly("3|integer");
+        assertThat(office.queryRows("SELECT contype FROM pg_constraint WHERE conrelid = 'part'::regclass"))
+                .containsExactlyInAnyOrder("p", "f");
+        assertThat(listWarningKinds()).isEmpty();
+    }
 
     @Test
-void retainedRowHasItsParentUnderANewForeignKey() throws SQLException {
-office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
-office.setSchema(TestSchemas.parseSchema("kind#3: id text", "part#2: id integer; item_id text > kind.id"));
+    void retainedRowHasItsParentUnderANewForeignKey() throws SQLException {
+        office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
+        office.setSchema(TestSchemas.parseSchema("kind#3: id text", "part#2: id integer; item_id text > kind.id"));
 
-office.reconcileRows();
+        office.reconcileRows();
 
-List<String> orphans = office.queryRows("SELECT id FROM part WHERE item_id NOT IN (SELECT id FROM kind)");
-KnownIssue.expectFailure(
-"A row that an office cannot delete stays without its parent under a new foreign key", () -> assertThat(orphans).isEmpty());
-}
+        List<String> orphans = office.queryRows("SELECT id FROM part WHERE item_id NOT IN (SELECT id FROM kind)");
+        KnownIssue.expectFailure(
+                "A row that an office cannot delete stays without its parent under a new foreign key",
+                "Expecting empty but was: [\"1\"]",
+                () -> assertThat(orphans).isEmpty());
+    }
 
-@Test
-void localViewDoesNotStopAKeyWhoseValuesHaveNoEquivalent() throws SQLException {
+    @Test
+    void localViewDoesNotStopAKeyWhoseValuesHaveNoEquivalent() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("shift#3: id integer"));
         office.reconcileRows("shift|1");
         office.executeSql("CREATE VIEW parities AS SELECT id % 2 AS parity FROM shift");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
-import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
@@ -93,21 +92,23 @@ class OutdatedValueTest extends OfficeTestBase {
     }
 
     @Test
-void retainedAmountIsNotRoundedToMoney() throws SQLException {
-assumeTrue(engine == Engine.POSTGRES, "each SQLite value has its own type");
-migrateTable("item: id integer; size numeric(10,3)", "item|1|1.500", "item|2|9.999");
-addNote();
+    void retainedAmountIsNotRoundedToMoney() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "each SQLite value has its own type");
+        migrateTable("item: id integer; size numeric(10,3)", "item|1|1.500", "item|2|9.999");
+        addNote();
 
-migrateTable("item: id integer; size money", "item|1|$1.50");
-office.getDatabase().storeFreshness(Instant.now());
-office.retryExceptions();
-office.deliverChanges("+item|3|$1,000.25");
+        migrateTable("item: id integer; size money", "item|1|$1.50");
+        office.getDatabase().storeFreshness(Instant.now());
+        office.retryExceptions();
+        office.deliverChanges("+item|3|$1,000.25");
 
-assertThat(office.queryRows("SELECT id FROM item WHERE CAST(size AS numeric) IN (1.5, 9.999, 1000.25) ORDER BY id")).containsExactly("1", "2", "3");
-}
+        assertThat(office.queryRows(
+                        "SELECT id FROM item WHERE CAST(size AS numeric) IN (1.5, 9.999, 1000.25) ORDER BY id"))
+                .containsExactly("1", "2", "3");
+    }
 
-@Test
-void parkedRowOfAnOwnTableIsRoundedOnlyToItsDeliveredValue() throws SQLException {
+    @Test
+    void parkedRowOfAnOwnTableIsRoundedOnlyToItsDeliveredValue() throws SQLException {
         office.executeSql("CREATE TABLE item (id integer PRIMARY KEY, cost "
                 + (engine == Engine.SQLITE ? "real) STRICT" : "numeric(10,2))"));
         migrateTable("item: id integer; cost numeric(10,2)", "item|1|19.99", "item|2|19.99", "item|3|19.99");
