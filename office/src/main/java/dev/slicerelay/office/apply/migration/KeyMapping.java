@@ -112,7 +112,7 @@ final class KeyMapping implements AutoCloseable {
         if (declaration.isPresent()) {
             if (declaration.get().match() == KeyDeclaration.Match.COPY) {
                 acceptPairs("s.copied_key = t.new_key");
-                isCopy |= !session.hasRows("SELECT 1 FROM stored WHERE new_key <> copied_key");
+                isCopy = true;
             }
             acceptPairs("s.declared_hash = t.declared_hash");
             session.executeSql("UPDATE target SET origin = 'NEW'");

@@ -7,6 +7,7 @@ import dev.slicerelay.model.Warning;
 import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +60,8 @@ class OpenMigrationIssuesTest {
         assertThat(office.queryRows("SELECT item_id FROM part ORDER BY id")).containsExactly("A", "2");
         office.executeSql("DELETE FROM note");
         office.retryExceptions();
-        office.retryExceptions();
+        office.getDatabase().storeFreshness(Instant.now());
+        office.deliverChanges("+item|3");
         assertThat(office.queryRows("SELECT id, pg_typeof(item_id) FROM part")).containsExactly("3|integer");
         assertThat(office.queryRows("SELECT contype FROM pg_constraint WHERE conrelid = 'part'::regclass"))
                 .containsExactlyInAnyOrder("p", "f");
