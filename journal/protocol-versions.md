@@ -40,3 +40,9 @@ counts only as many rows as prove the limit.
 `resume` was meant to permit exactly one delivery, from the paused position to the horizon after the command. The ledger plans only to
 recent horizons, and on a busy table a delivery to the head always has later changes, so the office would have been paused again forever.
 The relay instead sends the numbers of later deletes and inserts, and the limit applies to those.
+
+## Measured
+
+Three relays and 30 offices of 0.3.0 on one machine, with a round trip of 40 ms and 1,000 updates a second that every office receives. In one run of
+an upgrade, a rollback, three upgrades and `init`, no office was more than 0.62 s behind, against 0.26 s without a restart. The largest delivery had
+510 of an office's 20,004 rows, and `verify` passed. The store was small, so the run says nothing about the time of a rebuild.

@@ -38,7 +38,16 @@ queue of 1 s, with CUBIC. 200 offices gain 1.5 MB each, which needs 12.3 s. The 
 | Paced, first move | 19.2, 14.8 | 1.4, 1.1 | 0, 0 |
 | Paced, second move | 14.1, 13.9 | 0.38, 0.42 | 0, 0 |
 
-Pacing costs 2 to 7% of a move once the rate is known, and more in a relay's first congestion, when the rate falls too far while the sockets drain.
+The same at 1 Gbit/s, with 5.6 MB for each gainer, which needs 9.0 s. Other work saturated the processors during the first run of each.
+
+| | Last gainer, s | Other offices' p99 lag, s |
+|---|---|---|
+| 0.3.0, first move | 45.2, 10.2, 10.7 | 12.3, 1.0, 1.6 |
+| 0.3.0, second move | 9.5, 9.9, 9.4 | 1.0, 1.1, 1.0 |
+| Paced, first move | 42.6, 12.9, 11.6 | 0.58, 0.38, 0.33 |
+| Paced, second move | 15.8, 10.1, 9.8 | 0.31, 0.29, 0.11 |
+
+With free processors, pacing costs 2 to 7% of a move once the rate is known, and more in a relay's first congestion, when the rate falls too far while the sockets drain.
 
 **Wrong guess.** I expected this rig to show the fleet's failovers. 0.3.0 had none here, and with BBR its p99 lag was only 0.4 s, against 0.3 s when paced.
 Whether pacing cures the fleet's 42 s is unmeasured.
