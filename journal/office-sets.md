@@ -27,7 +27,7 @@ equal sets from different batches are either unions of a few bytes or bitmaps of
 
 | Step | Move of a list | 12,000 new prices |
 |---|---|---|
-| Bitmaps | 2.4–3.0 s | 0.9 s |
+| Bitmaps | 2.3–3.0 s | 0.7 s |
 | First version of unions | 3.0–3.7 s | 4.2 s |
 | Projections only from a difference's 17th use, prefetched comparisons that stop at the first office, and unions freed over several batches | 2.3–2.7 s | 1.8 s |
 
@@ -52,10 +52,10 @@ rows, before rows and ids were packed, so it shows this change alone.
 |---|---|---|---|---|
 | Bytes a row, after the load and after the moves | 53, 55 | 50, 52 | 139, 179 | 49, 57 |
 | Change set of 120 changes | 38 kB | 8 kB | 392 kB | 40 kB |
-| 1,000 such batches | 1.3 s | 0.9 s | 3.3 s | 3.3 s |
-| Move of a list | 0.7–1.0 s | 0.7–1.0 s | 2.4–3.0 s | 2.3–2.7 s |
-| Scan of a slice | 0.11 s | 0.10 s | 0.14 s | **0.24 s** |
-| 12,000 new prices | 0.27 s | 0.26 s | 0.9 s | **1.8 s** |
+| 1,000 such batches | 1.3 s | 0.9 s | 2.4 s | **3.3 s** |
+| Move of a list | 0.7–1.0 s | 0.7–1.0 s | 2.3–3.0 s | 2.3–2.7 s |
+| Scan of a slice | 0.11 s | 0.10 s | 0.13 s | **0.24 s** |
+| 12,000 new prices | 0.27 s | 0.26 s | 0.7 s | **1.8 s** |
 
 With packed rows, a relay with 7.8 million rows of a wholesale schema took 32 bytes a row with 1,500 offices and 18 with 60,000. The smaller
 fleet is the larger store, because its products have only three lists each and still get bitmaps. Choosing the form for each set would
