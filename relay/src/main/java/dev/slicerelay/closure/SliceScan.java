@@ -50,7 +50,7 @@ final class SliceScan {
         int endBlock = Math.ceilDiv(toRow, 1 << BLOCK_SHIFT);
         for (int firstRow = fromRow; firstRow < toRow; ) {
             if (changedAfter >= 0) {
-                int block = table.blockHorizons.findLongAbove(firstRow >> BLOCK_SHIFT, endBlock, changedAfter);
+                int block = table.findChangedBlock(firstRow >> BLOCK_SHIFT, endBlock, changedAfter);
                 if (block == endBlock) {
                     return;
                 }

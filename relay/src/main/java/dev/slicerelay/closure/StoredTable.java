@@ -13,6 +13,7 @@ import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredTable {
     static final int BLOCK_SHIFT = 4;
+    private static final int SECTION_SHIFT = 8;
     private static final int SCANNED_BLOCK_COUNT = 32;
     private static final int GROUPS_PER_TASK = 4;
 
@@ -40,6 +42,9 @@ final class StoredTable {
 
     /** For each block of 16 rows, the horizon of its latest version. */
     final PagedArray blockHorizons;
+
+    /** For each section of blocks, the maximum of {@link #blockHorizons}. It is 0 beyond the end. */
+    private final LongArrayList sectionHorizons = new LongArrayList();
 
     /** The source partition of each row. It stays unallocated while all are 0, as in a table that is not partitioned. */
     private final PackedArray partitions;
@@ -63,6 +68,12 @@ final class StoredTable {
         sliceSets = memory.createPackedArray();
         layoutHistory = new LayoutHistory(memory);
         blockHorizons = memory.createArray();
+        int blockLimit = Math.ceilDiv(index.getIdLimit(), 1 << BLOCK_SHIFT);
+        for (int block = blockHorizons.findLongAbove(0, blockLimit, 0);
+                block < blockLimit;
+                block = blockHorizons.findLongAbove(block + 1, blockLimit, 0)) {
+            recordSectionHorizon(block, blockHorizons.getLong(block));
+        }
         partitions = memory.createPackedArray();
 
         changes = new TableChanges(resources);
@@ -223,6 +234,31 @@ final class StoredTable {
         index.writeImage(row, image, horizon, write.comparedAddress == ABSENT ? horizon : write.createdHorizon);
         changes.recordRow(row, write.comparedAddress, getSet(row));
         blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
+        recordSectionHorizon(row >> BLOCK_SHIFT, horizon);
+    }
+
+    private void recordSectionHorizon(int block, long horizon) {
+        int section = block >> SECTION_SHIFT;
+        while (sectionHorizons.size() <= section) {
+            sectionHorizons.add(0);
+        }
+        sectionHorizons.set(section, Math.max(horizon, sectionHorizons.getLong(section)));
+    }
+
+    /** Returns the first block in [fromBlock, endBlock) with a version after {@code horizon}, which is not negative, or {@code endBlock}. */
+    int findChangedBlock(int fromBlock, int endBlock, long horizon) {
+        for (int section = fromBlock >> SECTION_SHIFT;
+                section < sectionHorizons.size() && section << SECTION_SHIFT < endBlock;
+                section++) {
+            int end = Math.min(endBlock, (section + 1) << SECTION_SHIFT);
+            if (sectionHorizons.getLong(section) > horizon) {
+                int block = blockHorizons.findLongAbove(Math.max(fromBlock, section << SECTION_SHIFT), end, horizon);
+                if (block < end) {
+                    return block;
+                }
+            }
+        }
+        return endBlock;
     }
 
     /** Returns whether the batch's change of {@code row} is known to leave the key graph as it is. */

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -263,6 +264,12 @@ class CompactionPropertyTest {
 
     private void checkRows(SliceStore store) {
         assertThat(store.getRowCount()).isEqualTo(rows.size());
+        long horizon = Math.max(0, store.getPosition().horizon() - 2);
+        BitSet scannedRows = new BitSet();
+        store.scanRows(0, 0, store.getRowLimit(0), 0, horizon, (row, _) -> scannedRows.set(row));
+        rows.forEach((key, version) -> assertThat(
+                        version.changedHorizon() <= horizon || scannedRows.get(store.findRow(0, encodeKey(key))))
+                .isTrue());
         for (int key = 0; key < KEY_COUNT; key++) {
             Version expected = rows.get(key);
             long address = findAddress(store, key);
