@@ -40,6 +40,8 @@ On the slow disk, without a writer unless one is named. Each cell has two moves,
 The fourth row barely helped, and a trace of the device showed why. One leaf in 250 had no change and stayed where it was. That cut the freed pages into
 runs of 250 KiB, and the next merge needed 1,400 reads and 275 seeks for its writes.
 
+If every request costs 5 ms, even one that continues the last, a gain takes 9.6 s and a loss 9.5 s, in 520 to 580 requests.
+
 The longest wait for the write lock on that disk fell from 16.8 s to 0.08 s. A whole local commit still took up to 0.5 s there, behind the merge's requests.
 On the fast disk the wait fell from 1.0–1.9 s to at most 0.08 s, also with a writer that updates a local column of a merged table.
 
