@@ -299,7 +299,7 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     /** Throws until the storage has passed a check, if it was changed while the office was stopped or a merge has found it invalid. */
-    private void checkStorage() throws SQLException {
+    void checkStorage() throws SQLException {
         mayBeDamaged |= merger.pollFormatError();
         if (mayBeDamaged) {
             dialect.checkWritableStorage();

@@ -157,6 +157,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                 boolean readsSinglePages = schema.equals(stored) && expectedRowCount <= MAX_SCATTERED_ROW_COUNT;
                 try {
                     if (readsSinglePages) {
+                        // The check may read the whole file, which takes minutes from a cold cache without read-ahead.
+                        current.checkStorage();
                         backend.setReadAhead(false);
                     }
                     current.applyDelivery(schema, to, chunks, deliveredKeys, expectedRowCount);
