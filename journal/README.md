@@ -39,6 +39,8 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [One scan for a comparison](reconciliation.md)
 - [Publishing relay and office state](published-state.md)
 - [An office's lag and state](office-lag.md)
+- [Office sets and change masks in large fleets](office-sets.md)
+- [Audits from maintained digests](slice-digests.md)
 
 ## Delivery
 
@@ -50,6 +52,10 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Rows of many megabytes](large-rows.md)
 - [When an office changes relay](failover.md)
 - [TLS: the cipher suite for offices without the C2 compiler](tls.md)
+- [Live deliveries to thousands of offices](many-sessions.md)
+- [Two releases on one protocol](protocol-versions.md)
+- [Pacing large transfers by the uplink's queueing delay](uplink-pacing.md)
+- [Continuing a transfer on any relay](transfer-progress.md)
 
 ## Office
 
@@ -67,6 +73,8 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [The page size of a SQLite office](page-size.md)
 - [Making the PostgreSQL office fast](postgres-office.md)
 - [Class data sharing for offices and commands](jvm-start-up.md)
+- [Long numerics in SQLite](long-amounts.md)
+- [Keeping what an audit overwrites](overwritten-values.md)
 
 ## Benchmarks
 
@@ -81,6 +89,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [400 million rows on one machine](full-data.md)
 - [The comparison with logical replication](peer.md)
 - [Set-up and maintenance operations](breadth.md)
+- [The move at full size](full-size-move.md)
 
 ## Tests and reviews
 
