@@ -34,3 +34,20 @@ The relay's tests also waited for the office's, 3 minutes, only because the simu
 
 The class lists showed that each relay loaded 612 classes of Bouncy Castle, from a signed JAR. Netty's `SslContextBuilder`
 initializes that provider whenever it is on the class path. `TlsContexts` now builds the JDK's context itself.
+
+## On 32 cores
+
+With 0.3.0, `bin/test` left most of 32 cores idle for its first six minutes. Error Prone compiled `office` and `relay` on one core each for two minutes,
+the later modules waited for that, and the simulation ran 300 seeds on three threads.
+
+| Change | Effect |
+|---|---|
+| The static checks run in a second Maven process, beside tests that are built without them | The module tests end after 3.4 minutes instead of 6.7. The earlier run shared the machine with other work. |
+| Four Maven threads and six simulation threads from 16 cores on | The simulation takes 5.5 minutes instead of 8.6, and ends before the system tests. |
+| The optional tests and those of PostgreSQL 18 run at once | Not timed alone |
+| Temporary files are deleted in parallel | Surefire had killed the system tests' JVM after 30 s of deleting the shared server's databases. |
+
+The system tests keep all cores busy for six minutes, so only less CPU time can shorten them further.
+
+At this parallelism, process ids wrap in about a minute. A relay of `CommandsTest` died without a message in the second in which `GettingStartedTest` ended.
+That test signalled `jobs -p`, which also lists jobs that have exited. The first experiment seemed to refute that, because bash forgets a job that a signal has ended.
