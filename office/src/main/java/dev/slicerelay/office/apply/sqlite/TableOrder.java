@@ -51,6 +51,9 @@ public final class TableOrder {
     private static final Pattern ROWID_NAME =
             Pattern.compile("(?i)(?<!\\w|without\\s)(rowid|_rowid_|oid|docid)(?!\\w)");
 
+    private static final Pattern TRIGGER_HEADER = Pattern.compile("(?is)^CREATE\\s+TRIGGER\\s.*?\\sON\\s+\\S+");
+    private static final Pattern TRIGGER_ROWID = Pattern.compile("(?i)\\b(new|old)\\W+(rowid|_rowid_|oid)\\b");
+
     private final Dialect dialect;
     private final SqlSession session;
 
@@ -217,7 +220,14 @@ public final class TableOrder {
                 && !session.hasRows("SELECT 1 FROM " + local.name().toSql() + " WHERE "
                         + SqlText.quoteName(getKeyName(table)) + " IS NULL")
                 && listRowidUsers(local.name()).stream()
+                        .filter(sql -> mayReadRowid(sql, local.name()))
                         .allMatch(sql -> indexes.stream().anyMatch(index -> FullTextContent.mentionsName(sql, index)));
+    }
+
+    /** A trigger whose statements do not name its table can read that table's rowid only through NEW and OLD. */
+    private static boolean mayReadRowid(String definition, TableName table) {
+        String body = TRIGGER_HEADER.matcher(definition).replaceFirst("");
+        return FullTextContent.mentionsName(body, table.name()) || TRIGGER_ROWID.matcher(body).find();
     }
 
     /** Rebuilds a table that {@link #needsKeyOrder} and its full-text indexes, in a transaction with foreign keys suspended. */

@@ -194,6 +194,21 @@ class TableOrderTest {
     }
 
     @Test
+    void rowidOfAnotherTableDoesNotPreventKeyOrder() throws SQLException {
+        loadItems();
+        office.executeSql(
+                "CREATE VIRTUAL TABLE suggestion USING fts5(name)",
+                "CREATE TRIGGER suggest AFTER UPDATE ON item BEGIN DELETE FROM suggestion WHERE rowid = old.id;"
+                        + " INSERT INTO suggestion (rowid, name) VALUES (new.id, new.name); END",
+                CREATE_SEARCH,
+                "INSERT INTO search (rowid, name) SELECT id, name FROM item");
+
+        office.getDatabase().storeFreshness(Instant.now());
+
+        assertThat(office.queryRows("SELECT rowid, name FROM search('name7')")).containsExactly("28|name7");
+    }
+
+    @Test
     void rowidsStayIfAnotherObjectMayHaveStoredThem() throws SQLException {
         loadItems();
         office.executeSql(
