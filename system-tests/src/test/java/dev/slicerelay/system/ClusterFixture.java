@@ -77,7 +77,7 @@ public final class ClusterFixture implements AfterTestExecutionCallback, AfterEa
     }
 
     /** Saves the start of a JVM, which costs 1 to 2 s of CPU time for each command, unless the launcher is another build's. */
-    static CommandResult runInProcess(List<String> arguments) {
+    public static CommandResult runInProcess(List<String> arguments) {
         if (Boolean.getBoolean("slicerelay.otherBuild")) {
             return Launcher.fromSystemProperty().runCommand(arguments);
         }

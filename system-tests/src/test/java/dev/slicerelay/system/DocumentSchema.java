@@ -1,17 +1,17 @@
 package dev.slicerelay.system;
 
 /** A schema whose few, wide rows make a transfer of many chunks: office 1 has 3 MB, office 2 has 50 kB. */
-final class DocumentSchema {
+public final class DocumentSchema {
     static final int CUSTOMER_COUNT = 60;
-    static final int DOCUMENT_COUNT = CUSTOMER_COUNT * 50;
+    public static final int DOCUMENT_COUNT = CUSTOMER_COUNT * 50;
 
     /** The incompressible bytes in the slice of office 1. */
-    static final long SLICE_BYTES = DOCUMENT_COUNT * 1024L;
+    public static final long SLICE_BYTES = DOCUMENT_COUNT * 1024L;
 
     /** Changes one row of each office. */
-    static final String UPDATE_BOTH_OFFICES = "UPDATE customer SET version = version + 1 WHERE id IN (0, 60)";
+    public static final String UPDATE_BOTH_OFFICES = "UPDATE customer SET version = version + 1 WHERE id IN (0, 60)";
 
-    static final String SOURCE_OUTAGE_WARNINGS = "(?i)source|credentials|Cannot publish the relay's state";
+    public static final String SOURCE_OUTAGE_WARNINGS = "(?i)source|credentials|Cannot publish the relay's state";
 
     private static final String RULES = """
             offices: branch
@@ -23,11 +23,11 @@ final class DocumentSchema {
     private DocumentSchema() {}
 
     /** Creates and fills the tables, runs {@code init}, and allows the warnings of a lost connection. */
-    static void installSchema(ClusterFixture fixture) {
+    public static void installSchema(ClusterFixture fixture) {
         installSchema(fixture, RULES);
     }
 
-    static void installSchema(ClusterFixture fixture, String rules) {
+    public static void installSchema(ClusterFixture fixture, String rules) {
         fixture.commitSql("""
                 CREATE TABLE branch (id int PRIMARY KEY, version int NOT NULL DEFAULT 1);
                 CREATE TABLE customer (id int PRIMARY KEY, version int NOT NULL, branch_id int REFERENCES branch);

@@ -4,7 +4,7 @@ import dev.slicerelay.testkit.Polling;
 import java.util.List;
 
 /** Observes the rotation of the journal, which no command shows, in the source's catalog. */
-final class JournalProbe {
+public final class JournalProbe {
     private static final String FILE_NODES = "SELECT relfilenode FROM pg_class WHERE relkind = 'r'"
             + " AND relnamespace = 'slicerelay'::regnamespace AND relname ~ '^journal_[0-9]' ORDER BY oid";
     private static final String ACTIVE_SEGMENT = "SELECT active_segment FROM slicerelay.journal_state";
@@ -12,12 +12,12 @@ final class JournalProbe {
     private JournalProbe() {}
 
     /** Commits {@code sql} repeatedly until writers have moved to another segment. */
-    static void awaitRotation(ClusterFixture fixture, String sql) {
+    public static void awaitRotation(ClusterFixture fixture, String sql) {
         awaitChange(fixture, sql, ACTIVE_SEGMENT);
     }
 
     /** Commits {@code sql} repeatedly until every horizon that exists now is pruned and a segment is truncated. */
-    static void awaitTruncation(ClusterFixture fixture, String sql) {
+    public static void awaitTruncation(ClusterFixture fixture, String sql) {
         long latestHorizon = fixture.getSource().queryLong("SELECT max(number) FROM slicerelay.horizon");
         awaitChange(fixture, sql, "SELECT min(number) > " + latestHorizon + " FROM slicerelay.horizon");
         awaitChange(fixture, sql, FILE_NODES);

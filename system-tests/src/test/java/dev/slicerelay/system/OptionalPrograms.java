@@ -9,11 +9,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 
 /** Locates the programs that some tests need and the build does not supply. */
-final class OptionalPrograms {
+public final class OptionalPrograms {
     private OptionalPrograms() {}
 
     /** Returns the path of the program {@code name}, or skips the test. */
-    static String findProgram(String name) {
+    public static String findProgram(String name) {
         return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
                 .map(directory -> Path.of(directory, name))
                 .filter(Files::isExecutable)
@@ -23,7 +23,7 @@ final class OptionalPrograms {
     }
 
     /** Runs the PostgreSQL client program {@code name} against {@code database}. */
-    static CommandResult runClientProgram(Database database, String name, String... arguments) {
+    public static CommandResult runClientProgram(Database database, String name, String... arguments) {
         Stream<String> command =
                 Stream.of(findProgram(name), "--dbname=" + database.jdbcUrl().substring("jdbc:".length()));
         return CommandResult.run(Stream.concat(command, Stream.of(arguments)).toList());

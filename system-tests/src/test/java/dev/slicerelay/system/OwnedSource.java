@@ -10,10 +10,10 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /** A small source whose database and tables belong to the role {@code name}, which is no superuser. */
-record OwnedSource(PostgresServer server, String name) {
-    static final String RULES = "{offices: branch, rules: [{table: customer, office_column: branch_id}]}";
+public record OwnedSource(PostgresServer server, String name) {
+    public static final String RULES = "{offices: branch, rules: [{table: customer, office_column: branch_id}]}";
 
-    static OwnedSource create(PostgresServer server) {
+    public static OwnedSource create(PostgresServer server) {
         OwnedSource source =
                 new OwnedSource(server, "owner_" + UUID.randomUUID().toString().replace("-", ""));
         server.createDatabase(source.name)
@@ -27,12 +27,12 @@ record OwnedSource(PostgresServer server, String name) {
         return source;
     }
 
-    static CommandResult runCommand(Database access, String... arguments) {
+    public static CommandResult runCommand(Database access, String... arguments) {
         return ClusterFixture.runInProcess(Stream.concat(Stream.of(arguments), Stream.of("--source", access.jdbcUrl()))
                 .toList());
     }
 
-    static CommandResult runWithRules(Database access, String... arguments) {
+    public static CommandResult runWithRules(Database access, String... arguments) {
         try (TemporaryDirectory directory = TemporaryDirectory.create("rules")) {
             Path rulesFile = FileTrees.writeText(directory.path().resolve("rules.yaml"), RULES);
             return runCommand(
@@ -42,24 +42,24 @@ record OwnedSource(PostgresServer server, String name) {
         }
     }
 
-    CommandResult runInit() {
+    public CommandResult runInit() {
         return runWithRules(getOwnerAccess(), "init");
     }
 
-    Database getOwnerAccess() {
+    public Database getOwnerAccess() {
         return server.getDatabase(name, name);
     }
 
-    Database getSuperuserAccess() {
+    public Database getSuperuserAccess() {
         return server.getDatabase(name);
     }
 
-    String getRoleName(String prefix) {
+    public String getRoleName(String prefix) {
         return prefix + "_" + name;
     }
 
     /** Creates the login role {@link #getRoleName} with {@code options}, and returns its access to the database. */
-    Database createRole(String prefix, String options) {
+    public Database createRole(String prefix, String options) {
         getSuperuserAccess().execute("CREATE ROLE " + getRoleName(prefix) + " LOGIN " + options);
         return server.getDatabase(name, getRoleName(prefix));
     }

@@ -32,7 +32,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The real session and database of office 1, driven one message at a time, with every received chunk decoded. */
-final class RecordingOffice implements AutoCloseable {
+public final class RecordingOffice implements AutoCloseable {
     private static final int TIMEOUT_MILLIS = 60_000;
 
     private final Token token;
@@ -44,7 +44,7 @@ final class RecordingOffice implements AutoCloseable {
     private @Nullable FrameSocket socket;
     private @Nullable Schema schema;
 
-    RecordingOffice(LocalCluster cluster) {
+    public RecordingOffice(LocalCluster cluster) {
         token = Token.parse(
                 cluster.runCommand("token", "create", "--office", "1").requireSuccess());
         file = cluster.createOfficeDatabase("1", DatabaseKind.SQLITE);
@@ -56,22 +56,22 @@ final class RecordingOffice implements AutoCloseable {
                 new IgnoringListener());
     }
 
-    Database getDatabase() {
+    public Database getDatabase() {
         return file;
     }
 
     /** Returns the rows received on the current connection, as {@code table|id|version}. */
-    Set<String> getConnectionRows() {
+    public Set<String> getConnectionRows() {
         return connectionRows;
     }
 
     /** Connects, and retries until the relay sends Welcome. */
-    void connectTo(RelayProcess relay) {
+    public void connectTo(RelayProcess relay) {
         Polling.waitUntil("Welcome from " + relay.getName(), ClusterFixture.TIMEOUT, () -> tryConnect(relay));
     }
 
     /** Receives up to {@code maxChunkCount} chunks, and returns true if it applied a delivery first. */
-    boolean receiveChunks(int maxChunkCount) throws IOException {
+    public boolean receiveChunks(int maxChunkCount) throws IOException {
         for (int chunkCount = 0; chunkCount < maxChunkCount; ) {
             Message message = receiveMessage();
             if (message instanceof Message.Commit) {
@@ -82,22 +82,22 @@ final class RecordingOffice implements AutoCloseable {
         return false;
     }
 
-    Message receiveMessage() throws IOException {
+    public Message receiveMessage() throws IOException {
         Message message = readMessage();
         handleMessage(message);
         return message;
     }
 
-    Message readMessage() throws IOException {
+    public Message readMessage() throws IOException {
         return requireNonNull(socket).readMessage(TIMEOUT_MILLIS);
     }
 
-    void sendHeartbeat() throws IOException {
+    public void sendHeartbeat() throws IOException {
         requireNonNull(socket).writeMessage(new Message.Heartbeat(true));
     }
 
     /** Fails on the deletion of a key that this office never received. */
-    void handleMessage(Message message) throws IOException {
+    public void handleMessage(Message message) throws IOException {
         switch (message) {
             case Message.NewSchema(Schema next) -> schema = next;
             case Message.Welcome welcome when welcome.schema() != null -> schema = welcome.schema();
@@ -108,7 +108,7 @@ final class RecordingOffice implements AutoCloseable {
         session.onMessage(message);
     }
 
-    void closeConnection() {
+    public void closeConnection() {
         if (socket != null) {
             socket.close();
         }

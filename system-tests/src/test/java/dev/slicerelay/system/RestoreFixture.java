@@ -13,8 +13,8 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** A source on its own server, which a test backs up and restores, with one relay and one office. */
-final class RestoreFixture implements AfterEachCallback {
-    static final String RULES = """
+public final class RestoreFixture implements AfterEachCallback {
+    public static final String RULES = """
             offices: branch
             rules:
               - {table: customer, office_column: branch_id}
@@ -25,12 +25,12 @@ final class RestoreFixture implements AfterEachCallback {
     private final ClusterFixture base = new ClusterFixture(source);
 
     /** A physical backup keeps the catalog's ids. A logical one is another database, like a restored dump. */
-    enum BackupKind {
+    public enum BackupKind {
         PHYSICAL,
         LOGICAL
     }
 
-    RestoreFixture() {
+    public RestoreFixture() {
         base.allowWarning(FaultWarnings.LOST_DATABASE);
         base.allowWarning(FaultWarnings.LOST_RELAY);
         base.allowWarning("accept-history");
@@ -42,11 +42,11 @@ final class RestoreFixture implements AfterEachCallback {
                 """);
     }
 
-    ClusterFixture getBase() {
+    public ClusterFixture getBase() {
         return base;
     }
 
-    OfficeProcess startCluster(DatabaseKind kind, String rules) {
+    public OfficeProcess startCluster(DatabaseKind kind, String rules) {
         base.installRules(rules);
         base.getCluster().startRelay();
         OfficeProcess office = base.getCluster().startOffice("1", kind);
@@ -54,11 +54,11 @@ final class RestoreFixture implements AfterEachCallback {
         return office;
     }
 
-    RelayProcess getRelay() {
+    public RelayProcess getRelay() {
         return base.getCluster().getRelays().getFirst();
     }
 
-    void createBackup(BackupKind kind) {
+    public void createBackup(BackupKind kind) {
         getRelay().stop();
         if (kind == BackupKind.PHYSICAL) {
             server.stop();
@@ -70,17 +70,17 @@ final class RestoreFixture implements AfterEachCallback {
         getRelay().start();
     }
 
-    Database getLogicalBackup() {
+    public Database getLogicalBackup() {
         return server.getDatabase("backup");
     }
 
     /** Restores the source while the relay is stopped. */
-    void restoreBackup(BackupKind kind) {
+    public void restoreBackup(BackupKind kind) {
         getRelay().stop();
         restoreSource(kind);
     }
 
-    void restoreSource(BackupKind kind) {
+    public void restoreSource(BackupKind kind) {
         if (kind == BackupKind.PHYSICAL) {
             server.crash();
             FileTrees.copyTree(getBackupDirectory(), server.getDataDirectory());
@@ -92,7 +92,7 @@ final class RestoreFixture implements AfterEachCallback {
     }
 
     /** Starts the relay, and waits until it has published its state. */
-    void startRelay() {
+    public void startRelay() {
         String startTime = base.getSource().queryRows("SELECT now()").getFirst();
         getRelay().start();
         Polling.waitUntil(
@@ -103,13 +103,13 @@ final class RestoreFixture implements AfterEachCallback {
                         > 0);
     }
 
-    void restartSourceAndRelay() {
+    public void restartSourceAndRelay() {
         getRelay().stop();
         server.restart();
         startRelay();
     }
 
-    void acceptHistory() {
+    public void acceptHistory() {
         base.getCluster().runHelperCommand("accept-history").requireSuccess();
     }
 

@@ -227,7 +227,8 @@ public final class TableOrder {
     /** A trigger whose statements do not name its table can read that table's rowid only through NEW and OLD. */
     private static boolean mayReadRowid(String definition, TableName table) {
         String body = TRIGGER_HEADER.matcher(definition).replaceFirst("");
-        return FullTextContent.mentionsName(body, table.name()) || TRIGGER_ROWID.matcher(body).find();
+        return FullTextContent.mentionsName(body, table.name())
+                || TRIGGER_ROWID.matcher(body).find();
     }
 
     /** Rebuilds a table that {@link #needsKeyOrder} and its full-text indexes, in a transaction with foreign keys suspended. */

@@ -14,9 +14,10 @@ import org.sqlite.SQLiteErrorCode;
  * Runs an application's statements within one delivery: the first batch when the rows have been merged, and another whenever the
  * merge has synced a file. A batch is skipped if the office holds the write lock.
  */
-final class ConcurrentWriter {
+public final class ConcurrentWriter {
     /** These make a merge start again, and change nothing. */
-    static final List<String> CONFLICTING_STATEMENTS = List.of("CREATE TABLE conflict (id)", "DROP TABLE conflict");
+    public static final List<String> CONFLICTING_STATEMENTS =
+            List.of("CREATE TABLE conflict (id)", "DROP TABLE conflict");
 
     private final TestOffice office;
     private final Queue<List<String>> batches;
@@ -28,7 +29,8 @@ final class ConcurrentWriter {
         this.batches = new ArrayDeque<>(batches);
     }
 
-    static ConcurrentWriter deliverChunks(TestOffice office, List<Message.Chunk> chunks, List<List<String>> batches) {
+    public static ConcurrentWriter deliverChunks(
+            TestOffice office, List<Message.Chunk> chunks, List<List<String>> batches) {
         return runBeside(
                 office,
                 batches,
@@ -58,7 +60,7 @@ final class ConcurrentWriter {
     }
 
     /** Returns false, and executes nothing, if the office holds the write lock. */
-    static boolean tryExecuteSql(TestOffice office, List<String> statements) {
+    public static boolean tryExecuteSql(TestOffice office, List<String> statements) {
         try {
             boolean isWritable = isWritable(office);
             if (isWritable) {
@@ -84,12 +86,12 @@ final class ConcurrentWriter {
         }
     }
 
-    List<String> listExecutedStatements() {
+    public List<String> listExecutedStatements() {
         return executedStatements;
     }
 
     /** Returns how often the office has applied all rows. */
-    int getAttemptCount() {
+    public int getAttemptCount() {
         return attemptCount;
     }
 }

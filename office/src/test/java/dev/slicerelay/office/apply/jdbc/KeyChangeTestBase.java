@@ -7,34 +7,34 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A table {@code item} with the local column {@code shelf}, whose key changes. */
-abstract class KeyChangeTestBase extends OfficeTestBase {
-    static final String UUID_PREFIX = "00000000-0000-0000-0000-00000000000";
+public abstract class KeyChangeTestBase extends OfficeTestBase {
+    public static final String UUID_PREFIX = "00000000-0000-0000-0000-00000000000";
 
-    final void loadItems(String columns, String... rows) throws SQLException {
+    public final void loadItems(String columns, String... rows) throws SQLException {
         migrateItems(columns, rows);
         office.executeSql("ALTER TABLE item ADD COLUMN shelf text", "UPDATE item SET shelf = 's' || id");
     }
 
-    final void migrateItems(String columns, String... rows) {
+    public final void migrateItems(String columns, String... rows) {
         office.setSchema(TestSchemas.parseSchema("item: " + columns));
         office.reconcileRows(Stream.of(rows).map(row -> "item|" + row).toArray(String[]::new));
     }
 
-    final void addNote(String column, String type, String value) throws SQLException {
+    public final void addNote(String column, String type, String value) throws SQLException {
         office.executeSql(
                 "CREATE TABLE note (item_key " + type + " REFERENCES item (" + column + ") ON DELETE CASCADE)",
                 "INSERT INTO note VALUES (" + value + ")");
     }
 
-    final void assertShelves(String columns, String... expectedRows) throws SQLException {
+    public final void assertShelves(String columns, String... expectedRows) throws SQLException {
         assertThat(office.queryRows("SELECT " + columns + ", shelf FROM item")).containsExactlyInAnyOrder(expectedRows);
     }
 
-    final List<String> listSavedValues() throws SQLException {
+    public final List<String> listSavedValues() throws SQLException {
         return office.queryRows("SELECT key_columns, row_key, value FROM _slicerelay_local_value");
     }
 
-    final void assertHasPrimaryKey(String column) throws SQLException {
+    public final void assertHasPrimaryKey(String column) throws SQLException {
         assertThat(
                         office.queryRows(
                                 engine == TestOffice.Engine.SQLITE

@@ -14,24 +14,24 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Runs each test of a subclass on a new SQLite office and on a new PostgreSQL office. */
 @ParameterizedClass
 @EnumSource(Engine.class)
-abstract class OfficeTestBase {
+public abstract class OfficeTestBase {
     @Parameter
-    Engine engine = Engine.SQLITE;
+    public Engine engine = Engine.SQLITE;
 
-    TestOffice office;
+    public TestOffice office;
 
     @BeforeEach
-    void openOffice(@TempDir Path directory) throws SQLException {
+    public void openOffice(@TempDir Path directory) throws SQLException {
         office = new TestOffice(engine, directory);
     }
 
     @AfterEach
-    void closeOffice() throws SQLException {
+    public void closeOffice() throws SQLException {
         office.close();
     }
 
     /** Scans the office for a comparison, after which it uses its bulk path again in spite of earlier local writes. */
-    void auditOffice() {
+    public void auditOffice() {
         office.computeDifference(List.of());
     }
 }

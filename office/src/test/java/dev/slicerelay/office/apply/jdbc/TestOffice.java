@@ -51,9 +51,9 @@ import java.util.stream.Gatherers;
  * <p>A row is written {@code table|value|...} in PostgreSQL's text form, with {@code null} for NULL. A change is a row
  * after {@code +} (insert) or {@code ~} (update), or a key after {@code -} (delete).
  */
-final class TestOffice implements AutoCloseable {
+public final class TestOffice implements AutoCloseable {
     /** The database product. */
-    enum Engine {
+    public enum Engine {
         SQLITE,
         POSTGRES
     }
@@ -67,7 +67,7 @@ final class TestOffice implements AutoCloseable {
     private long expectedRowCount;
     private Schema schema = TestSchemas.SHOP;
 
-    TestOffice(Engine engine, Path directory) throws SQLException {
+    public TestOffice(Engine engine, Path directory) throws SQLException {
         this(
                 engine,
                 engine == Engine.SQLITE
@@ -77,15 +77,15 @@ final class TestOffice implements AutoCloseable {
                         : PostgresServer.getShared().createDatabase().jdbcUrl());
     }
 
-    TestOffice(Engine engine, String target) throws SQLException {
+    public TestOffice(Engine engine, String target) throws SQLException {
         this(engine, target, OfficeDatabases.DEFAULT_MIN_MERGED_ROW_COUNT);
     }
 
-    TestOffice(Engine engine, String target, long minMergedRowCount) throws SQLException {
+    public TestOffice(Engine engine, String target, long minMergedRowCount) throws SQLException {
         this(engine, target, new SizeThresholds(minMergedRowCount, SizeThresholds.DEFAULT.minArrivalOrderRowCount()));
     }
 
-    TestOffice(Engine engine, String target, SizeThresholds thresholds) throws SQLException {
+    public TestOffice(Engine engine, String target, SizeThresholds thresholds) throws SQLException {
         this.thresholds = thresholds;
         this.engine = engine;
         this.target = target;
@@ -94,23 +94,23 @@ final class TestOffice implements AutoCloseable {
     }
 
     /** Makes the office choose the strategy of a large delivery, whatever the real size. */
-    void setLargeDeliveries(boolean large) {
+    public void setLargeDeliveries(boolean large) {
         expectedRowCount = large ? 1_000_000 : 0;
     }
 
-    void setExpectedRowCount(long rowCount) {
+    public void setExpectedRowCount(long rowCount) {
         expectedRowCount = rowCount;
     }
 
-    OfficeDatabase getDatabase() {
+    public OfficeDatabase getDatabase() {
         return database;
     }
 
-    String getTarget() {
+    public String getTarget() {
         return target;
     }
 
-    void setSchema(Schema newSchema) {
+    public void setSchema(Schema newSchema) {
         schema = newSchema;
     }
 
@@ -118,11 +118,11 @@ final class TestOffice implements AutoCloseable {
      * Makes the next delivery state that table 0 had the key of the committed schema. An origin is {@code OLD>NEW}, with an empty
      * {@code OLD} for a new row and {@code ?} for an unknown one.
      */
-    void setOrigins(boolean isCopy, String... origins) {
+    public void setOrigins(boolean isCopy, String... origins) {
         setOrigins(0, isCopy, List.of(origins));
     }
 
-    void setOrigins(int table, boolean isCopy, List<String> origins) {
+    public void setOrigins(int table, boolean isCopy, List<String> origins) {
         pendingOrigins.add(keys -> {
             KeyFormat previousFormat =
                     KeyFormat.forTable(requireNonNull(database.getSchema()).getTable(table));
@@ -150,34 +150,34 @@ final class TestOffice implements AutoCloseable {
     }
 
     /** Makes the next delivery carry a declaration for table 0. */
-    void declareKey(KeyDeclaration.Match match, Integer... columns) {
+    public void declareKey(KeyDeclaration.Match match, Integer... columns) {
         pendingOrigins.add(keys -> keys.addDeclaration(0, new KeyDeclaration(match, List.of(columns))));
     }
 
-    void restartOffice(SizeThresholds newThresholds) {
+    public void restartOffice(SizeThresholds newThresholds) {
         thresholds = newThresholds;
         restartOffice();
     }
 
-    void restartOffice() {
+    public void restartOffice() {
         database.close();
         database = OfficeDatabases.open(target, "A", "source", true, thresholds);
     }
 
-    void deliverChanges(String... changes) {
+    public void deliverChanges(String... changes) {
         deliverChanges(List.of(changes));
     }
 
-    void deliverChanges(List<String> changes) {
+    public void deliverChanges(List<String> changes) {
         deliverChunks(encodeChanges(changes));
     }
 
-    void deliverChunks(Iterable<Message.Chunk> chunks) {
+    public void deliverChunks(Iterable<Message.Chunk> chunks) {
         deliverChunks(chunks, () -> {});
     }
 
     /** Each attempt runs {@code beforeCommit} when it has applied the rows. */
-    void deliverChunks(Iterable<Message.Chunk> chunks, Runnable beforeCommit) {
+    public void deliverChunks(Iterable<Message.Chunk> chunks, Runnable beforeCommit) {
         Position from = database.getReport().position();
         Supplier<Position> to = () -> {
             beforeCommit.run();
@@ -191,7 +191,7 @@ final class TestOffice implements AutoCloseable {
         }
     }
 
-    List<Message.Chunk> encodeChanges(List<String> changes) {
+    public List<Message.Chunk> encodeChanges(List<String> changes) {
         Map<ChunkGroup, List<byte[]>> groups = new HashMap<>();
         for (String change : changes) {
             Operation operation = Operation.values()["+~-".indexOf(change.charAt(0))];
@@ -201,7 +201,7 @@ final class TestOffice implements AutoCloseable {
     }
 
     /** Delivers the difference between the office's rows and {@code rows}, and returns its row count. */
-    int reconcileRows(String... rows) {
+    public int reconcileRows(String... rows) {
         List<Message.Chunk> difference = computeDifference(List.of(rows));
         deliverChunks(difference);
         assertThat(computeDifference(List.of(rows)))
@@ -210,7 +210,7 @@ final class TestOffice implements AutoCloseable {
         return difference.stream().mapToInt(Message.Chunk::rowCount).sum();
     }
 
-    List<Message.Chunk> computeDifference(Collection<String> rows) {
+    public List<Message.Chunk> computeDifference(Collection<String> rows) {
         Map<ChunkGroup, List<byte[]>> groups = new HashMap<>();
         try (OfficeDatabase.ComparisonSnapshot snapshot = database.openComparison(schema)) {
             for (int index : BoundTable.listIndexes(schema.tables())) {
@@ -240,21 +240,21 @@ final class TestOffice implements AutoCloseable {
     }
 
     /** Returns the warning that says why the last attempted page merge was declined, if it was. */
-    Optional<String> findMergeWarning() {
+    public Optional<String> findMergeWarning() {
         return database.getReport().warnings().stream()
                 .filter(warning -> warning.kind() == Warning.Kind.PAGE_MERGE_DECLINED)
                 .map(Warning::text)
                 .findFirst();
     }
 
-    void retryExceptions() {
+    public void retryExceptions() {
         boolean unfinished;
         do {
             unfinished = database.retryExceptions();
         } while (unfinished);
     }
 
-    List<ExceptionEntry> readEntries() {
+    public List<ExceptionEntry> readEntries() {
         List<ExceptionEntry> entries = new ArrayList<>();
         OfficeDatabase.ExceptionPage page = new OfficeDatabase.ExceptionPage(List.of(), 0, false);
         while (!page.last()) {
@@ -268,13 +268,13 @@ final class TestOffice implements AutoCloseable {
     }
 
     /** Returns each exception as {@code STATE table|key}. */
-    List<String> listExceptions() {
+    public List<String> listExceptions() {
         return readEntries().stream()
                 .map(entry -> entry.state() + " " + entry.table() + "|" + String.join("|", entry.key()))
                 .toList();
     }
 
-    void executeSql(String... statements) throws SQLException {
+    public void executeSql(String... statements) throws SQLException {
         for (String sql : statements) {
             try (Statement statement = application.createStatement()) {
                 statement.execute(sql);
@@ -283,13 +283,13 @@ final class TestOffice implements AutoCloseable {
     }
 
     /** Executes statements with foreign keys off. */
-    void editByHand(String... statements) throws SQLException {
+    public void editByHand(String... statements) throws SQLException {
         executeSql(engine == Engine.SQLITE ? "PRAGMA foreign_keys = OFF" : "SET session_replication_role = replica");
         executeSql(statements);
     }
 
     /** Adds a trigger that refuses {@code event} on {@code table} when {@code condition} holds. */
-    void addRefusal(String table, String event, String condition) throws SQLException {
+    public void addRefusal(String table, String event, String condition) throws SQLException {
         String name = "refuse_" + table + "_" + event;
         String prefix = "CREATE TRIGGER " + name + " BEFORE " + event + " ON " + table + " FOR EACH ROW ";
         if (engine == Engine.SQLITE) {
@@ -302,13 +302,13 @@ final class TestOffice implements AutoCloseable {
         }
     }
 
-    void dropRefusal(String table, String event) throws SQLException {
+    public void dropRefusal(String table, String event) throws SQLException {
         String name = "refuse_" + table + "_" + event;
         executeSql(engine == Engine.SQLITE ? "DROP TRIGGER " + name : "DROP FUNCTION " + name + " CASCADE");
     }
 
     /** Returns the column that the validated foreign key of {@code table} references. */
-    String readParentColumn(String table) throws SQLException {
+    public String readParentColumn(String table) throws SQLException {
         return queryRows(
                         engine == Engine.SQLITE
                                 ? "SELECT \"to\" FROM pragma_foreign_key_list('" + table + "')"
@@ -318,7 +318,7 @@ final class TestOffice implements AutoCloseable {
     }
 
     /** Returns each row of a query as {@code value|...}. */
-    List<String> queryRows(String sql) throws SQLException {
+    public List<String> queryRows(String sql) throws SQLException {
         List<String> rows = new ArrayList<>();
         try (Statement statement = application.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {

@@ -11,7 +11,7 @@ import java.util.List;
 /** Builds schemas from a compact notation. */
 public final class TestSchemas {
     /** Kinds form a tree, a store and its manager form a cycle, and labels reference a unique key of products. */
-    static final Schema SHOP = parseSchema(
+    public static final Schema SHOP = parseSchema(
             "kind: id bigint; name text; parent_id bigint > kind.id",
             "product: id bigint; code text unique; name text; kind_id bigint > kind.id",
             "price: id bigint; product_id bigint > product.id; amount numeric(10,2)",

@@ -1,0 +1,464 @@
+package dev.slicerelay.office.apply.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.office.apply.jdbc.TestOffice;
+import dev.slicerelay.office.apply.jdbc.TestSchemas;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.protocol.Message;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which deliveries are page merges, and what SQL does with the others. */
+@EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+class PageMergeTest {
+    private TestOffice office;
+
+    @BeforeEach
+    void openOffice(@TempDir Path directory) throws SQLException {
+        office = new TestOffice(
+                TestOffice.Engine.SQLITE, directory.resolve("office.db").toString(), 0);
+    }
+
+    @AfterEach
+    void closeOffice() throws SQLException {
+        try (TestOffice closed = office) {
+            assertThat(closed.queryRows("PRAGMA integrity_check")).containsExactly("ok");
+        }
+    }
+
+    private void loadShop() {
+        assertMerged(
+                "+kind|1|tools|null",
+                "+product|1|a|saw|1",
+                "+product|2|b|axe|1",
+                "+product|7|c|awl|1",
+                "+price|1|1|9.50",
+                "+label|1|b");
+    }
+
+    private void assertMerged(String... changes) {
+        office.deliverChanges(changes);
+        assertThat(office.findMergeWarning()).isEmpty();
+    }
+
+    private void assertDeclined(String reason, String... changes) {
+        office.deliverChanges(changes);
+        assertThat(office.findMergeWarning().orElse("merged")).contains(reason);
+    }
+
+    @Test
+    void firstLoadCreatesTablesInTheCommitOfItsRows() throws SQLException {
+        List<Message.Chunk> chunks = office.encodeChanges(List.of("+kind|1|tools|null", "+product|1|a|saw|1"));
+        List<String> visibleTables = new ArrayList<>();
+
+        office.deliverChunks(runBeforeReading(
+                chunks,
+                () -> visibleTables.addAll(
+                        office.queryRows("SELECT count(*) FROM sqlite_schema WHERE name = 'kind'"))));
+
+        assertThat(visibleTables).containsExactly("0");
+        assertThat(office.findMergeWarning()).isEmpty();
+        assertThat(office.getDatabase().getReport().auditRequested()).isFalse();
+        office.restartOffice();
+        assertThat(office.getDatabase().getSchema()).isEqualTo(TestSchemas.SHOP);
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
+        assertThat(office.queryRows("SELECT name FROM product WHERE code = 'a'"))
+                .containsExactly("saw");
+    }
+
+    @Test
+    void rowInsertedWhileAFirstLoadIsPreparedRepeatsTheMerge() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY)");
+        office.deliverChunks(runBeforeReading(office.encodeChanges(List.of("+item|1")), () -> {
+            if (office.queryRows("SELECT id FROM item").isEmpty()) {
+                office.executeSql("INSERT INTO item VALUES (2)");
+            }
+        }));
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
+        assertThat(office.findMergeWarning().orElseThrow()).contains("before the first delivery");
+    }
+
+    @Test
+    void localWriterIsNotBlockedWhileRowsArePreparedAndKeepsItsValue() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "ALTER TABLE product ADD COLUMN shelf TEXT",
+                "CREATE INDEX by_shelf ON product (shelf)",
+                "PRAGMA busy_timeout = 0");
+
+        office.deliverChunks(runBeforeReading(
+                office.encodeChanges(List.of("~product|1|a|jigsaw|1")),
+                () -> office.executeSql("UPDATE product SET shelf = 'A' || id")));
+
+        assertThat(office.findMergeWarning()).isEmpty();
+        assertThat(office.queryRows("SELECT name FROM product WHERE shelf = 'A1'"))
+                .containsExactly("jigsaw");
+    }
+
+    @Test
+    void savesValuesThatOnlyHaveTheTruthValueOfTheirDefault() throws SQLException {
+        office.deliverChanges("+product|1|a|saw|null");
+        office.executeSql(
+                "ALTER TABLE product ADD stock DEFAULT TRUE",
+                "ALTER TABLE product ADD note DEFAULT FALSE",
+                "UPDATE product SET stock = 12, note = 'fragile'");
+
+        office.deliverChanges("-product|1");
+        office.deliverChanges("+product|1|a|saw|null");
+
+        assertThat(office.queryRows("SELECT stock, note FROM product")).containsExactly("12|fragile");
+    }
+
+    @Test
+    void indexCreatedWhileRowsArePreparedRepeatsTheMerge() throws SQLException {
+        loadShop();
+
+        office.deliverChunks(runBeforeReading(
+                office.encodeChanges(List.of("+product|3|d|file|1")),
+                () -> office.executeSql("CREATE INDEX IF NOT EXISTS by_name ON product (name)")));
+
+        assertThat(office.findMergeWarning()).isEmpty();
+        assertThat(office.queryRows("SELECT id FROM product INDEXED BY by_name WHERE name = 'file'"))
+                .containsExactly("3");
+    }
+
+    @Test
+    void indexedColumnAddedWhileRowsArePreparedRepeatsTheMerge() throws SQLException {
+        loadShop();
+
+        office.deliverChunks(runBeforeReading(office.encodeChanges(List.of("+product|3|d|file|1")), () -> {
+            if (office.queryRows("PRAGMA index_info(by_shelf)").isEmpty()) {
+                office.executeSql(
+                        "ALTER TABLE product ADD shelf DEFAULT 'A'", "CREATE INDEX by_shelf ON product (shelf)");
+            }
+        }));
+
+        assertThat(office.findMergeWarning()).isEmpty();
+        assertThat(office.queryRows("SELECT shelf FROM product WHERE id = 3")).containsExactly("A");
+    }
+
+    private static Iterable<Message.Chunk> runBeforeReading(List<Message.Chunk> chunks, SqlAction action) {
+        return () -> {
+            try {
+                action.run();
+            } catch (SQLException e) {
+                throw new AssertionError(e);
+            }
+            return chunks.iterator();
+        };
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+            CREATE TRIGGER audit AFTER INSERT ON product BEGIN SELECT 1; END  @ a trigger on INSERT
+            CREATE INDEX short ON product (name) WHERE id < 5                 @ the index short
+            CREATE INDEX folded ON product (lower(name))                      @ the index folded
+            ALTER TABLE product ADD COLUMN twice AS (id * 2)                  @ the generated column twice
+            """)
+    void localDefinitionCostsTheMergeOnlyOfItsOwnTable(String statement, String reason) throws SQLException {
+        loadShop();
+        office.executeSql(statement);
+
+        assertMerged("+price|2|2|1.00", "-label|1");
+        assertDeclined(reason, "+product|3|d|file|1");
+
+        assertThat(office.queryRows("SELECT name FROM product WHERE id = 3")).containsExactly("file");
+    }
+
+    @Test
+    void checkConstraintCostsTheMergeOnlyIfARowViolatesIt() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "ALTER TABLE product ADD COLUMN max_length INTEGER DEFAULT 4 CHECK (length(name) <= max_length AND id < 9)",
+                "UPDATE product SET max_length = 6 WHERE id = 1");
+
+        assertMerged("+product|3|d|file|1", "~product|1|a|jigsaw|1");
+        assertDeclined("CHECK constraint failed", "~product|2|b|jigsaw|1");
+        assertDeclined("CHECK constraint failed", "+product|9|e|rasp|1");
+
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|2", "PARKED product|9");
+    }
+
+    @Test
+    void deleteRemovesTheIndexEntryOfAnUnconvertedDefaultInAStrictTable() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY) STRICT");
+        office.deliverChanges("+item|1", "+item|2");
+        office.executeSql("ALTER TABLE item ADD shelf ANY DEFAULT '07'", "CREATE INDEX local_shelf ON item (shelf)");
+
+        office.deliverChanges("-item|1");
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE shelf = '07'")).containsExactly("2");
+    }
+
+    @Test
+    void checkConstraintReadsAHiddenRowid() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: code text"));
+        office.executeSql("CREATE TABLE item (code TEXT PRIMARY KEY, CHECK (rowid <= 2))");
+        office.deliverChanges("+item|a");
+        assertMerged("+item|b");
+
+        assertDeclined("CHECK constraint failed", "+item|c");
+    }
+
+    @Test
+    void strictTableIsMergedUnlessAValueHasAnotherType() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; amount numeric(10,2)"));
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY, amount INTEGER) STRICT");
+
+        assertMerged("+item|1|2.00");
+        assertDeclined("cannot store REAL", "+item|2|2.50");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED item|2");
+    }
+
+    @Test
+    void triggerCountsForTheOperationThatTheStoredRowImplies() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "CREATE TABLE arrival (id)",
+                "CREATE TRIGGER audit AFTER INSERT ON product BEGIN INSERT INTO arrival VALUES (new.id); END");
+
+        assertMerged("~product|1|a|jigsaw|1", "-product|7");
+        assertDeclined("a trigger on INSERT", "~product|7|c|awl|1");
+
+        assertThat(office.queryRows("SELECT id FROM arrival")).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+            +price|2|99|1.00    @ without its parent in table product @ HELD price|2
+            ~price|1|99|9.50    @ without its parent in table product @ HELD price|1
+            +label|2|missing    @ without its parent in table product @ HELD label|2
+            +kind|2|nails|3     @ without its parent in table kind    @ HELD kind|2
+            -product|1          @ table price references              @ RETAINED product|1
+            ~product|2|z|axe|1  @ table label references              @ RETAINED product|2
+            +product|3|a|file|1 @ a duplicate in the unique index     @ PARKED product|3
+            """)
+    void violationIsLeftToSql(String change, String reason, String exception) throws SQLException {
+        loadShop();
+
+        assertDeclined(reason, change, "+kind|9|paint|null");
+
+        assertThat(office.listExceptions()).containsExactly(exception);
+        assertThat(office.queryRows("SELECT name FROM kind WHERE id = 9")).containsExactly("paint");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+    }
+
+    @Test
+    void swappedUniqueValuesAndCyclesAreMerged() throws SQLException {
+        loadShop();
+
+        assertMerged("~product|1|b|saw|1", "~product|2|a|axe|1", "+store|1|north|1", "+staff|1|ann|1");
+
+        assertThat(office.queryRows("SELECT p.name FROM label JOIN product p USING (code)"))
+                .containsExactly("saw");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "TEXT UNIQUE", "INTEGER", "INTEGER UNIQUE", "INTEGER PRIMARY KEY"})
+    void localChildRetainsItsParentWhateverItsAffinity(String type) throws SQLException {
+        loadShop();
+        office.executeSql(
+                "CREATE TABLE sale (product_id " + type + " REFERENCES product ON DELETE CASCADE)",
+                "INSERT INTO sale VALUES ('7')");
+
+        assertMerged("-price|1", "-product|1");
+        assertDeclined("table sale references", "-product|7");
+
+        assertThat(office.queryRows("SELECT product_id FROM sale")).containsExactly("7");
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UNIQUE", "PRIMARY KEY", "PRIMARY KEY DESC"})
+    void oneChildIsFoundAmongManyRemovedKeys(String constraint) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        List<String> inserts =
+                IntStream.range(0, 3000).mapToObj(id -> "+item|" + id).toList();
+        office.deliverChanges(inserts);
+        office.executeSql(
+                "CREATE TABLE sale (item_id INTEGER " + constraint + " REFERENCES item, padding)",
+                "INSERT INTO sale SELECT id, zeroblob(900) FROM item WHERE id % 3 = 0");
+
+        for (int referencedId : List.of(0, 3, 6, 1500, 2997)) {
+            assertDeclined(
+                    "table sale references",
+                    IntStream.range(0, 3000)
+                            .filter(id -> id % 3 > 0 || id == referencedId)
+                            .mapToObj(id -> "-item|" + id)
+                            .toArray(String[]::new));
+            assertThat(office.listExceptions()).containsExactly("RETAINED item|" + referencedId);
+            office.deliverChanges(inserts);
+        }
+    }
+
+    @Test
+    void changeOfAReferencedValueIsCheckedDespiteAnIndexThatIgnoresIt() throws SQLException {
+        loadShop();
+        office.executeSql("CREATE INDEX by_code ON product (code COLLATE NOCASE)");
+        assertDeclined("table label references", "~product|2|B|axe|1");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+            (ref ANY UNIQUE REFERENCES item ON DELETE CASCADE) STRICT    @ 7
+            (ref UNIQUE REFERENCES item (number) ON DELETE CASCADE)      @ 70
+            (ref TEXT UNIQUE REFERENCES item (code) ON DELETE CASCADE)   @ ab
+            (ref TEXT UNIQUE REFERENCES unit ON DELETE CASCADE)          @ kg
+            (ref TEXT UNIQUE REFERENCES tag ON DELETE CASCADE)           @ NEW
+            """)
+    void childIsMatchedByTheAffinityAndCollationOfItsParent(String definition, String value) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "item: id bigint; number bigint unique; code character(3) unique",
+                "unit: id character(3)",
+                "tag: id text"));
+        office.executeSql(
+                "CREATE TABLE tag (id TEXT COLLATE NOCASE PRIMARY KEY)",
+                "CREATE UNIQUE INDEX exact_tag ON tag (id COLLATE BINARY)");
+        assertMerged("+item|7|70|ab ", "+unit|kg ", "+tag|new");
+        office.executeSql(
+                "PRAGMA foreign_keys = ON",
+                "CREATE TABLE sale " + definition,
+                "INSERT INTO sale VALUES ('" + value + "')");
+        assertDeclined("table sale", "-item|7", "-unit|kg ", "-tag|new");
+        assertThat(office.queryRows("SELECT ref FROM sale")).containsExactly(value);
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+        assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED");
+    }
+
+    @Test
+    void numberInAnUntypedChildRetainsItsTextParent() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id text; code text unique"));
+        assertMerged("+item|1|10", "+item|2|20", "+item|3|30");
+        office.executeSql(
+                "PRAGMA foreign_keys = ON",
+                "CREATE TABLE sale (item_id REFERENCES item, code REFERENCES item (code))",
+                "INSERT INTO sale VALUES (1, 20)");
+        assertDeclined("table sale references", "-item|1", "~item|2|21", "-item|3");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED item|1", "RETAINED item|2");
+    }
+
+    @Test
+    void foreignKeysOfLocalColumnsAreChecked() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "CREATE TABLE shelf (name TEXT PRIMARY KEY)",
+                "ALTER TABLE product ADD COLUMN shelf TEXT REFERENCES shelf",
+                "CREATE UNIQUE INDEX by_shelf ON product (shelf)",
+                "CREATE TABLE sign (product_shelf TEXT REFERENCES product (shelf))",
+                "INSERT INTO shelf VALUES ('A')",
+                "UPDATE product SET shelf = 'A' WHERE id = 7");
+        assertMerged("-product|7");
+        assertMerged("+product|7|c|awl|1");
+        assertThat(office.queryRows("SELECT id FROM product WHERE shelf = 'A'")).containsExactly("7");
+
+        office.executeSql("INSERT INTO sign VALUES ('A')");
+        assertDeclined("table sign references", "-product|7");
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|7");
+
+        office.executeSql("DELETE FROM sign");
+        office.retryExceptions();
+        office.executeSql("DELETE FROM shelf");
+        assertDeclined("without its parent in table shelf", "+product|7|c|awl|1");
+        assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value"))
+                .containsExactly("A");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+    }
+
+    @Test
+    void valueAboveTheSortMemoryIsMerged() throws SQLException {
+        loadShop();
+
+        assertMerged("+kind|2|" + "x".repeat(8_000_000) + "y|1");
+        assertThat(office.queryRows("SELECT instr(name, 'y') FROM kind WHERE id = 2"))
+                .containsExactly("8000001");
+
+        assertMerged("-kind|2");
+        assertThat(office.queryRows(
+                        "SELECT freelist_count * page_size > 8000000 FROM pragma_freelist_count, pragma_page_size"))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {126, 127, 1500})
+    void wideRowsAreMerged(int columnCount) throws SQLException {
+        String values = SqlText.joinRange(columnCount - 1, "|", column -> String.valueOf(column * column));
+        office.setSchema(TestSchemas.parseSchema(
+                "wide: " + SqlText.joinRange(columnCount, "; ", column -> "c" + column + " integer")));
+
+        assertMerged("+wide|1|" + values, "+wide|2|" + values);
+
+        assertThat(office.queryRows("SELECT * FROM wide")).containsExactly("1|" + values, "2|" + values);
+    }
+
+    @Test
+    void reconciliationDeletesARowWithAnInvalidKey() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("holiday: day date key; name text key"));
+        assertMerged("+holiday|2024-02-29|leap");
+        office.editByHand("INSERT INTO holiday VALUES ('tomorrow', x'01')");
+
+        assertThat(office.reconcileRows("holiday|2024-02-29|leap")).isEqualTo(1);
+
+        assertThat(office.findMergeWarning()).isEmpty();
+    }
+
+    @Test
+    void exceptionCostsTheMergeOnlyOfTheRowsThatItInvolves() {
+        loadShop();
+        office.deliverChanges("~product|7|a|awl|1", "+price|5|50|1.00");
+        office.restartOffice();
+
+        assertMerged("+product|3|d|file|1", "+price|2|3|2.00", "-price|1");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|7", "HELD price|5");
+
+        assertDeclined("parked, held or retained", "+price|3|7|1.00");
+        assertDeclined("parked, held or retained", "+product|50|e|vise|1");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|7", "HELD price|3");
+        assertDeclined("parked, held or retained", "~product|7|f|awl|1");
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void deleteOfAKeyDoesNotHitTheEqualKeyThatReplacedIt() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("reading: id double precision; name text"));
+        assertMerged("+reading|0|zero", "+reading|1|one");
+        assertMerged("-reading|1");
+
+        assertDeclined("compare equal", "+reading|-0|negative", "-reading|0");
+
+        assertThat(office.queryRows("SELECT name FROM reading")).containsExactly("negative");
+    }
+
+    @Test
+    void notNullAndVaryingDefaultsOfAnExistingTableAreRespected() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; name text", "tag: id bigint"));
+        office.executeSql(
+                "CREATE TABLE item (id INTEGER PRIMARY KEY DESC, name TEXT NOT NULL, seen_at DEFAULT CURRENT_TIMESTAMP)",
+                "CREATE TABLE tag (id INTEGER PRIMARY KEY, nonce DEFAULT (randomblob(16)))");
+
+        assertMerged("+item|1|saw");
+        assertDeclined("refuses NULL in column name", "+item|2|null");
+        assertDeclined("the local column nonce", "+tag|1", "+tag|2");
+
+        assertThat(office.queryRows("SELECT id, seen_at > '2020' FROM item")).containsExactly("1|1");
+        assertThat(office.queryRows("SELECT count(DISTINCT nonce) FROM tag")).containsExactly("2");
+    }
+}

@@ -1,0 +1,186 @@
+package dev.slicerelay.office.apply.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.office.apply.jdbc.ConcurrentWriter;
+import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
+import dev.slicerelay.office.apply.jdbc.TestOffice;
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
+import dev.slicerelay.testkit.PowerLossDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A power loss before any sync, or after any delivery, leaves a whole delivery that is no older than the last acknowledged, and every local commit. */
+class PowerLossTest {
+    private static final String FILE_NAME = "office.db";
+    private static final int PERMANENT_ID = 600;
+
+    private final Random random = new Random(1);
+    private final Map<Integer, String> rows = new TreeMap<>();
+    private final List<List<String>> rowsByHorizon = new ArrayList<>(List.of(List.of()));
+    private final List<Image> images = new ArrayList<>();
+    private final Path directory;
+    private final PowerLossDisk disk;
+    private int acknowledgedHorizon;
+    private int acknowledgedSaleCount;
+    private boolean isConverting;
+
+    /** How deliveries are written. */
+    enum Mode {
+        SQL,
+        DIRECT,
+        BESIDE_LOCAL_WRITES,
+        STAGED_BESIDE_LOCAL_WRITES,
+        CONVERTED_BESIDE_LOCAL_WRITES,
+        LOCKED;
+
+        boolean hasLocalWrites() {
+            return name().endsWith("BESIDE_LOCAL_WRITES");
+        }
+    }
+
+    private record Image(Path directory, int acknowledgedHorizon, int acknowledgedSaleCount) {}
+
+    PowerLossTest(@TempDir Path parent) throws IOException {
+        directory = parent.toRealPath().resolve("office");
+        disk = new PowerLossDisk(directory, parent.resolve("links"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsEveryAcknowledgedDelivery(Mode mode) throws Exception {
+        long minMergedRowCount = mode == Mode.SQL ? OfficeDatabases.NO_PAGE_MERGE : 0;
+        try (SqliteSyncInterceptor _ = new SqliteSyncInterceptor(this::recordSync);
+                TestOffice office = new TestOffice(
+                        TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString(), minMergedRowCount)) {
+            Runnable localWrite = () -> {
+                if (mode.hasLocalWrites() && acknowledgedHorizon > 0 && !isConverting && random.nextInt(4) > 0) {
+                    writeLocally(office);
+                } else if (mode == Mode.LOCKED) {
+                    ConcurrentWriter.tryExecuteSql(office, ConcurrentWriter.CONFLICTING_STATEMENTS);
+                }
+            };
+            FileOperations.setSyncListener(path -> {
+                recordSync(path);
+                localWrite.run();
+            });
+            if (mode == Mode.STAGED_BESIDE_LOCAL_WRITES) {
+                office.executeSql("CREATE TABLE _litestream_lock (id INTEGER)");
+            }
+            for (int round = 0; round < 30; round++) {
+                office.deliverChunks(office.encodeChanges(createChanges()), localWrite);
+                assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on")))
+                        .isEmpty();
+                acknowledgedHorizon++;
+                writeImage();
+                if (round == 0 && mode.hasLocalWrites()) {
+                    office.executeSql("CREATE TABLE sale (receipt)", "ALTER TABLE product ADD sale_count");
+                } else if (round == 3 && mode == Mode.CONVERTED_BESIDE_LOCAL_WRITES) {
+                    convertProducts(office);
+                } else if (round % 7 == 6) {
+                    office.executeSql("PRAGMA wal_checkpoint");
+                } else if (round % 11 == 10) {
+                    office.restartOffice();
+                }
+            }
+        } finally {
+            FileOperations.setSyncListener(_ -> {});
+        }
+        for (Image image : images) {
+            checkImage(image);
+        }
+    }
+
+    /** Rewrites the table in arrival order, which a local write to it would postpone. */
+    private void convertProducts(TestOffice office) throws SQLException {
+        isConverting = true;
+        office.restartOffice(new SizeThresholds(0, 0));
+        office.getDatabase().storeFreshness(Instant.now());
+        isConverting = false;
+        if (OS.LINUX.isCurrentOs() && "amd64".equals(System.getProperty("os.arch"))) {
+            assertThat(office.queryRows("SELECT type FROM pragma_table_info('product') WHERE pk"))
+                    .containsExactly("BIGINT");
+        }
+    }
+
+    /** Commits a sale, frees the pages of the previous one, and counts it in the product that no delivery deletes. */
+    private void writeLocally(TestOffice office) {
+        List<String> statements = List.of(
+                "BEGIN IMMEDIATE",
+                "UPDATE sale SET receipt = NULL WHERE receipt NOT NULL",
+                "INSERT INTO sale VALUES (zeroblob(" + random.nextInt(40_000) + "))",
+                "UPDATE product SET sale_count = " + (acknowledgedSaleCount + 1) + " WHERE id = " + PERMANENT_ID,
+                "COMMIT");
+        if (ConcurrentWriter.tryExecuteSql(office, statements)) {
+            acknowledgedSaleCount++;
+        }
+    }
+
+    private List<String> createChanges() {
+        List<String> changes = new ArrayList<>();
+        if (rows.isEmpty()) {
+            rows.put(PERMANENT_ID, PERMANENT_ID + "|permanent|saw");
+            changes.add("+product|" + rows.get(PERMANENT_ID) + "|null");
+        }
+        for (int id :
+                random.ints(1 + random.nextInt(200), 0, PERMANENT_ID).distinct().toArray()) {
+            String row =
+                    id + "|code" + id + "|" + Long.toString(random.nextLong()).repeat(1 + random.nextInt(8));
+            if (rows.put(id, row) == null) {
+                changes.add("+product|" + row + "|null");
+            } else if (random.nextBoolean()) {
+                changes.add("~product|" + row + "|null");
+            } else {
+                rows.remove(id);
+                changes.add("-product|" + id);
+            }
+        }
+        rowsByHorizon.add(List.copyOf(rows.values()));
+        return changes;
+    }
+
+    private void recordSync(Path path) {
+        writeImage();
+        disk.recordSync(path);
+        // The VFS syncs the directory itself, inside the first sync of a WAL or journal.
+        disk.recordSync(directory);
+    }
+
+    private void writeImage() {
+        images.add(new Image(
+                disk.writeImage(directory.resolveSibling("image-" + images.size()), random),
+                acknowledgedHorizon,
+                acknowledgedSaleCount));
+    }
+
+    private void checkImage(Image image) throws SQLException {
+        try (TestOffice office = new TestOffice(
+                TestOffice.Engine.SQLITE, image.directory().resolve(FILE_NAME).toString())) {
+            int horizon = (int) office.getDatabase().getReport().position().horizon();
+            assertThat(horizon).as("%s", image).isBetween(image.acknowledgedHorizon(), image.acknowledgedHorizon() + 1);
+            assertThat(office.queryRows("PRAGMA integrity_check")).containsExactly("ok");
+            if (horizon > 0) {
+                assertThat(office.queryRows("SELECT id, code, name FROM product ORDER BY id"))
+                        .isEqualTo(rowsByHorizon.get(horizon));
+            }
+            if (image.acknowledgedSaleCount() > 0) {
+                int saleCount = office.queryRows("SELECT 1 FROM sale").size();
+                assertThat(saleCount).isBetween(image.acknowledgedSaleCount(), image.acknowledgedSaleCount() + 1);
+                assertThat(office.queryRows("SELECT sale_count FROM product WHERE id = " + PERMANENT_ID))
+                        .containsExactly(String.valueOf(saleCount));
+            }
+        }
+    }
+}
