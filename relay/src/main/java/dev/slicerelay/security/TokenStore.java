@@ -61,7 +61,9 @@ public final class TokenStore {
             TokenInfo info,
             String key,
             String hash,
-            @Nullable String officeIdentity) {
+            @Nullable String officeIdentity,
+            @Nullable String identity,
+            boolean hasDeclaredSuspension) {
         boolean isBlocked() {
             return info.suspended() || info.paused();
         }
@@ -209,19 +211,35 @@ public final class TokenStore {
                                 .map(token -> token.info().officeId())
                                 .toArray(String[]::new));
             }
-            Set<String> servedIds = tokens.stream()
-                    .filter(token -> officeId == null && !token.isBlocked())
-                    .map(token -> token.info().officeId())
-                    .collect(Collectors.toSet());
             return appendBindings(
                     log,
                     tokens.stream()
-                            .filter(token -> token.isBlocked()
-                                    && token.info().officeExists()
-                                    && !servedIds.contains(token.info().officeId()))
+                            .collect(Collectors.groupingBy(token -> token.info().officeId()))
+                            .values()
+                            .stream()
+                            .flatMap(officeTokens -> selectReinstatedTokens(officeTokens, officeId != null).stream())
                             .toList(),
                     false);
         });
+    }
+
+    /**
+     * Returns the blocked tokens of the latest branch among one office's {@code tokens}, which are in the order of their creation. Only a
+     * command that {@code namesOffice} undoes a {@code token suspend}, and only if no other token remains.
+     */
+    private static List<ListedToken> selectReinstatedTokens(List<ListedToken> tokens, boolean namesOffice) {
+        if (!namesOffice && !tokens.stream().allMatch(ListedToken::isBlocked)) {
+            return List.of();
+        }
+        boolean undoesSuspension = namesOffice && tokens.stream().allMatch(ListedToken::hasDeclaredSuspension);
+        List<ListedToken> candidates = tokens.stream()
+                .filter(token -> token.isBlocked() && token.info().officeExists())
+                .filter(token -> undoesSuspension || !token.hasDeclaredSuspension())
+                .toList();
+        return candidates.stream()
+                .filter(token ->
+                        Objects.equals(token.identity(), candidates.getLast().identity()))
+                .toList();
     }
 
     private static int appendBindings(ControlLog log, List<ListedToken> tokens, boolean suspended) throws SQLException {
@@ -254,7 +272,9 @@ public final class TokenStore {
                                 row.getBoolean(8)),
                         row.getString(9),
                         row.getString(10),
-                        row.getString(11)),
+                        row.getString(11),
+                        row.getString(12),
+                        row.getBoolean(13)),
                 SecurityStore.readSettings(log).getFingerprint(),
                 TimeUnit.MICROSECONDS.convert(OfficeIdentity.CLOSING_DELAY),
                 officeId);

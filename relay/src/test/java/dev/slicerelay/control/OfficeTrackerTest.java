@@ -230,6 +230,25 @@ class OfficeTrackerTest {
     }
 
     @Test
+    void reinstatesOnlyTheLatestBranchOfAnId() throws SQLException {
+        createTokens("branch");
+        runSteps(TRUNCATE + INSERT + "(1, 'A', 1), (2, 'B', 2), (3, 'C', 3)");
+        tokens.suspendOfficeTokens("1");
+        tokens.suspendOfficeTokens("3");
+        tokens.createToken(Installation.readDefinition(source).getOfficesTable(), "1");
+        tokens.createToken(Installation.readDefinition(source).getOfficesTable(), "2");
+        runSteps(TRUNCATE + INSERT + "(1, 'A', 7), (2, 'B', 8), (3, 'C', 9)");
+
+        assertThat(tokens.reinstateAllTokens()).isEqualTo(2);
+        assertThat(tokens.reinstateOfficeTokens("1")).isZero();
+
+        assertThat(tokens.listTokens())
+                .map(token -> token.officeId() + (token.suspended() ? " suspended" : token.paused() ? " paused" : ""))
+                .containsExactly("1 suspended", "2 paused", "3 suspended", "1", "2");
+        assertThat(tokens.reinstateOfficeTokens("3")).isOne();
+    }
+
+    @Test
     void tracksManyUpdatesWithinTheFirstTimeoutOfRelays() throws SQLException {
         createTokens("branch");
         runSteps("INSERT INTO branch (id, name, rank) SELECT n, 'branch ' || n, n FROM generate_series(10, 1500) n");
