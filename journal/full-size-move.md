@@ -8,3 +8,69 @@ what direct writes and arrival order save at one office. It cannot show three th
 1. Whether a relay with 400 million rows fits a plain disk of 24 GiB, and how long three of them need to load 1,500 offices.
 2. Which stage is the longest once up to 11 moving offices, each with a cold cache, share four cores and one disk.
 3. What a move then costs the other offices.
+
+## One machine first
+
+`full-slices --offices 24 --gainers 15 --losers 3 --moves 2 --relays 1` ran alternately with both builds on an otherwise idle machine of 32 cores. The newer
+build had direct writes, arrival order and the packed store. Each cell has the six moves of three runs, and each run compared six offices with SQL.
+
+| | 0.3.0 | Newer |
+|---|---|---|
+| Reassignment, s | 9.3, 19.2; 17.1, 13.1; 5.2, 10.9 | 4.4, 5.8; 4.1, 6.3; 9.2, 5.0 |
+| Read and written until 90% had committed, GB | 6.5–8.9 and 5.7–9.0 | 4.1–4.6 and 3.5 |
+| Failed local writes | 158 of 401 | 4 of 370 |
+| Other offices' p99 lag, s | 13.5–22.7 | 2.0–9.8 |
+
+The one disk was the limit, and small syncs queued behind the merges. That led to the shared budget of bytes in flight, in [direct writes](direct-writes.md).
+
+## The fleet
+
+`full-fleet --seed 2701` ran on commit 3e2f33ca, before that budget, with 128 KiB of read-ahead. The relays had plain disks. The source's tables were on a
+compressed device in memory. Two to four offices of each machine, which took part in no move, were on a loop device to save space. Ten offices were
+compared with SQL, and were exact. **The median move took 12.9 s**, against 39 s for 0.3.0 on other machines of the same size.
+
+The limit is about 2.5 s: plain TCP moved the 1.8 GB in 2.0 s, planning needs 0.2 s, and the last gainer's 50 MB of new data 0.3 s.
+
+| Seconds until half, 90% and all of the offices had | The first message | The last chunk | Committed |
+|---|---|---|---|
+| Move 1 | 1.9, 2.3, 2.4 | 4.4, 5.9, 6.5 | 7.4, 9.5, **13.6** |
+| Move 2 | 1.3, 3.1, 3.2 | 3.5, 5.3, 6.2 | 6.4, 8.6, **12.2** |
+| Move 3 | 2.7, 3.2, 3.5 | 6.7, 12.7, 14.9 | 9.6, 14.5, **20.4** |
+| Move 4 | 1.6, 4.1, 4.5 | 5.1, 6.8, 7.4 | 7.8, 10.0, **15.8** |
+| Move 5 | 1.5, 1.7, 1.8 | 3.2, 4.3, 4.6 | 5.6, 7.5, **11.8** |
+| Move 6 | 1.5, 1.8, 2.3 | 3.5, 4.2, 4.8 | 5.7, 7.7, **9.6** |
+
+Half, 90% and all of the machines had committed after 6.3–13.1, 7.9–17.0 and 9.6–20.4 s.
+
+| Until 90% had committed | User | Kernel | Disk wait | Idle | Taken by the host | Traffic of one machine |
+|---|---|---|---|---|---|---|
+| Office machines | 17–27% | 16–23% | 8–9% | 40–52% | 3–7% | 0.4–0.6 GB read, 1.0–1.1 GB written, 38–40 MB received |
+| The first relay | 17–47% | 6–12% | 0–1% | 16–51% | 1–52% | 0.6 GB sent; nothing in move 4 |
+| The source | 34–38% | 32–35% | 3–18% | 7–26% | 0–13% | 1.0–2.1 GB written |
+
+- **The data arrives too late for 5 s.** Offices idle for the first half of a move. The first message takes 1.3 to 2.7 s where planning needs 0.2, and the
+  transfer 2 s or more after it. A merge starts only after its last chunk, and then takes 2 to 3 s.
+- **The last machine** had 8 to 11 moving offices and wrote 1.7 to 1.9 GB in three moves. In the others it lost 35–51% of its CPU to its host. In move 3, a
+  relay lost 52%, and its offices received their data late.
+- **Lag at peak load** had a median of 0.4 s and a p99 of 6.4 s, against 0.5–0.7 s in 0.3.0. The tail was mostly one machine, whose live commits took
+  1.7 s and whose last first load took five times the usual. But all machines also had gaps of 1 s between deliveries, and offices left relays that were not ready.
+  In a later run the source had 3% of its CPU idle at the start of the load, and the relays' journal reads took over 0.1 s, mostly waiting for `BufferContent`. The cause is open.
+- **Other offices' p99 lag** during a move was 1.7–3.8 s, and the worst office's 2.1–10.0 s. Of 253,917 local writes, 13 failed.
+- **A relay** took 13.6 GB of disk and 5.9 GB of anonymous memory under load: 35 and 15 bytes a row. It was ready 340–360 s after its first start, and 7–13 s after a restart.
+- **The first load** of 1,500 offices took 660 s, with the relays sending 80 MB/s each. Of one relay's samples, 42% tested the products' office sets, 26% encoded, 12% encrypted and 9% sorted.
+  The inverted index of office sets and AES came from that profile, and have not loaded a fleet yet.
+
+## A second run, with audits
+
+The same nodes restarted with the budget, the read-ahead by b-tree and AES. Each office file had first been changed from outside, because the newer build needed one more state table.
+The median move took 20.4 s (16.0–24.7), lag at peak had a p99 of 4.2 s, none of 314,857 local writes failed, and ten offices were exact.
+
+This does not compare the two builds. The offices used 118 cores at peak in place of 38, and the last machines had no idle time. A changed file makes its office request
+an audit, and the budget starts 1.6 of them a second in this fleet, so the excess would be 50 CPU-seconds for each. No profile confirmed that. The run found three things:
+
+1. An office whose file changed while it was stopped checks every page before its first delivery. That ran with the read-ahead of live deliveries, which is none, and took one
+   machine more than nine minutes. It now runs with read-ahead.
+2. After a restart, each catch-up scanned the horizons of all rows on one thread, for 0.3 s an office. It now skips unchanged sections. Neither fix has run on a fleet.
+3. Audits do not yield to their neighbours' deliveries.
+
+Comparing ten offices with SQL took 4.0 and 4.7 minutes, although each comparison now uses four connections. The source was saturated.
