@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** The relay's TLS listener, for offices, probes and commands. Thread-safe. */
@@ -118,8 +119,13 @@ public final class RelayServer implements AutoCloseable {
         if (!authenticator.awaitRefresh()) {
             return false;
         }
-        // The change listener has queued its events before these tasks.
-        eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+        try {
+            // The change listener has queued its events before these tasks.
+            eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+        } catch (RejectedExecutionException _) {
+            // The server stops before the feed, and that closes every connection.
+            eventLoops.terminationFuture().awaitUninterruptibly();
+        }
         return true;
     }
 
