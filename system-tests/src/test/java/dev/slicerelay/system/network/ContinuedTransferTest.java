@@ -12,6 +12,7 @@ import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,16 +65,16 @@ class ContinuedTransferTest {
     private void interruptAfter(TcpProxy proxy, long byteCount, int remainder) {
         proxy.blackholeAfter(byteCount);
         Polling.waitUntil(byteCount + " more bytes", TIMEOUT, proxy::isBlackholed);
-        fixture.commitSql("""
+        fixture.commitSql(String.format(Locale.ROOT, """
                 UPDATE document SET version = version + 1 WHERE id %% 500 = %1$d;
                 DELETE FROM document WHERE id %% 500 = 10 + %1$d;
                 INSERT INTO document SELECT id - 2, 1, customer_id FROM document WHERE id %% 500 = 11 + %1$d AND %1$d > 1;
                 INSERT INTO document VALUES (-%1$d, 1, 0);
-                UPDATE customer SET branch_id = 3 - branch_id WHERE id = 7""".formatted(remainder));
+                UPDATE customer SET branch_id = 3 - branch_id WHERE id = 7""", remainder));
     }
 
     private void installSchema(int branchId) {
-        fixture.commitSql("""
+        fixture.commitSql(String.format(Locale.ROOT, """
                 CREATE TABLE branch (id int PRIMARY KEY);
                 CREATE TABLE customer (id int PRIMARY KEY, branch_id int REFERENCES branch);
                 CREATE TABLE document (id int PRIMARY KEY, version int, customer_id int REFERENCES customer, body bytea);
@@ -81,7 +82,7 @@ class ContinuedTransferTest {
                 INSERT INTO customer SELECT id, %d FROM generate_series(0, 199) id;
                 INSERT INTO document
                 SELECT id, 1, id %% 200, (SELECT string_agg(sha256(int4send(id * 32 + n)), '') FROM generate_series(0, 31) n)
-                FROM generate_series(0, 15999) id""".formatted(branchId));
+                FROM generate_series(0, 15999) id""", branchId));
         fixture.installRules(
                 "{offices: branch, rules: [{table: customer, office_column: branch_id}, {table: document, child_of: customer}]}");
     }

@@ -51,6 +51,7 @@ public final class TableOrder {
     private static final Pattern ROWID_NAME =
             Pattern.compile("(?i)(?<!\\w|without\\s)(rowid|_rowid_|oid|docid)(?!\\w)");
 
+    private static final Pattern TABLE_OR_INDEX = Pattern.compile("(?i)^CREATE\\s+(TABLE|(UNIQUE\\s+)?INDEX)\\s");
     private static final Pattern TRIGGER_HEADER = Pattern.compile("(?is)^CREATE\\s+TRIGGER\\s.*?\\sON\\s+\\S+");
     private static final Pattern TRIGGER_ROWID = Pattern.compile("(?i)\\b(new|old)\\W+(rowid|_rowid_|oid)\\b");
 
@@ -224,8 +225,11 @@ public final class TableOrder {
                         .allMatch(sql -> indexes.stream().anyMatch(index -> FullTextContent.mentionsName(sql, index)));
     }
 
-    /** A trigger whose statements do not name its table can read that table's rowid only through NEW and OLD. */
+    /** A table or index reads no rowid. A trigger whose statements do not name its table can read that table's rowid only through NEW and OLD. */
     private static boolean mayReadRowid(String definition, TableName table) {
+        if (TABLE_OR_INDEX.matcher(definition).find()) {
+            return false;
+        }
         String body = TRIGGER_HEADER.matcher(definition).replaceFirst("");
         return FullTextContent.mentionsName(body, table.name())
                 || TRIGGER_ROWID.matcher(body).find();

@@ -197,6 +197,7 @@ class TableOrderTest {
     void rowidOfAnotherTableDoesNotPreventKeyOrder() throws SQLException {
         loadItems();
         office.executeSql(
+                "CREATE TABLE line (oid INTEGER, item_id INTEGER REFERENCES item)",
                 "CREATE VIRTUAL TABLE suggestion USING fts5(name)",
                 "CREATE TRIGGER suggest AFTER UPDATE ON item BEGIN DELETE FROM suggestion WHERE rowid = old.id;"
                         + " INSERT INTO suggestion (rowid, name) VALUES (new.id, new.name); END",
