@@ -23,6 +23,18 @@ build had direct writes, arrival order and the packed store. Each cell has the s
 
 The one disk was the limit, and small syncs queued behind the merges. That led to the shared budget of bytes in flight, in [direct writes](direct-writes.md).
 
+With only 8 offices, of which 6 move, the disk is not the limit, and commit 4ef7c88b is **slower** than 0.3.0. It has the budget, and 1 KiB pages. Three alternating runs of two moves:
+
+| | 0.3.0 | 4ef7c88b |
+|---|---|---|
+| Reassignment, s | 3.2, 2.4; 3.2, 2.5; 2.8, 2.2 | 3.5, 2.6; 3.6, 3.1; 4.3, 2.5 |
+| Last chunk, s | 1.2–1.4, then 0.6–0.7 | 1.5–1.8, then 0.7–0.8 |
+| Written, GB | 1.9 | 1.1 |
+| Longest wait of a local write, s | 1.6–1.9 | 0.01 |
+| Offices' cores at peak load | 0.5–0.6 | 0.3–0.4 |
+
+The relay's first move is later by about 0.3 s, and a cold merge takes about 2 s in both builds. What the budget costs alone was not measured.
+
 ## The fleet
 
 `full-fleet --seed 2701` ran on commit 3e2f33ca, before that budget, with 128 KiB of read-ahead. The relays had plain disks. The source's tables were on a
