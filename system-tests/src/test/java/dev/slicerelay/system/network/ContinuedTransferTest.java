@@ -33,6 +33,14 @@ class ContinuedTransferTest {
         installSchema(isFirstLoad ? 1 : 2);
         RelayProcess first = cluster.startRelay();
         RelayProcess second = cluster.startRelay();
+        // A relay that copies the source after the office's position can only reconcile it, which reports no progress.
+        Polling.waitUntil(
+                "both relays are ready",
+                TIMEOUT,
+                () -> fixture.readJson("status")
+                                .at("/summary/relayCounts/ready")
+                                .asInt()
+                        == 2);
         TcpProxy proxy = cluster.startProxy(first.getPort());
         proxy.setBandwidth(1_250_000);
         OfficeProcess office =
