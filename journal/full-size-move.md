@@ -86,3 +86,8 @@ an audit, and the budget starts 1.6 of them a second in this fleet, so the exces
 3. Audits do not yield to their neighbours' deliveries.
 
 Comparing ten offices with SQL took 4.0 and 4.7 minutes, although each comparison now uses four connections. The source was saturated.
+
+## The relays and the source alone
+
+Why does the first message take 1.3 to 2.7 s, and what saturates the source at peak load? Both need 400 million rows and the real machine sizes, but no office files.
+So the source and three relays serve 1,500 checksum-only clients on six machines, while the source and a relay are profiled.
