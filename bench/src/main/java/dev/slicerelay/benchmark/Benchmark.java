@@ -91,10 +91,9 @@ public final class Benchmark implements Callable<Integer> {
         }
         int loadedCount = options.getLoadedOffices().size();
         int processCount = options.getProcessOffices().size();
-        if (loadedCount < options.getRunningOffices().size() && (fleet != null || loadedCount <= processCount)) {
-            throw new IllegalArgumentException("--loaded-offices " + loadedCount
-                    + " requires a run on one machine, and must exceed --process-offices "
-                    + processCount);
+        if (loadedCount < options.getRunningOffices().size() && loadedCount <= processCount) {
+            throw new IllegalArgumentException(
+                    "--loaded-offices " + loadedCount + " must exceed --process-offices " + processCount);
         }
     }
 

@@ -228,8 +228,12 @@ final class Fleet {
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
         try (OfficeHost host = new OfficeHost(
                 run.options(), product, monitor, getNodeDirectory(run.options()), offices, installation.tokens())) {
-            LOG.info("Starting {} offices", offices.size());
-            host.startOffices(offices, relayAddresses);
+            if (run.options().getLoadedOffices().containsAll(offices)) {
+                // One command on the source's machine waits for the whole fleet.
+                host.startOffices(offices, relayAddresses);
+            } else {
+                host.loadOffices(relayAddresses);
+            }
             followSteps(records, step -> host.applyAction(step.action(), step.offices(), relayAddresses));
             RunEnd end = awaitRecords(records, "end", 1, RunEnd.class).getFirst();
             MachineReport report =

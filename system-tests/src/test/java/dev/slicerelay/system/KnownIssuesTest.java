@@ -11,12 +11,14 @@ import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.RelayProcess;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -67,20 +69,24 @@ class KnownIssuesTest {
 
     @Test
     void frozenBackendStopsItsOffice() {
-        Database office =
-                startOffice(DatabaseKind.POSTGRESQL, relay.getAddress()).getDatabase();
-        String pid = office.queryRows("SELECT pid FROM pg_locks JOIN pg_database ON oid = database"
-                        + " WHERE locktype = 'advisory' AND datname = current_database()")
-                .getFirst();
-        CommandResult.run(List.of("sh", "-c", "kill -STOP $0", pid)).requireSuccess();
-        try {
-            source.execute("DELETE FROM price");
+        // A backend that is suspended while it holds a lightweight lock blocks its whole server, so none is shared.
+        try (PostgresServer server = PostgresServer.start(Map.of("fsync", "off"))) {
+            Database database = server.createDatabase();
+            OfficeProcess office = cluster.startOffice("1", database, List.of(relay.getAddress()));
+            fixture.awaitExactSlices();
+            String pid = database.queryRows("SELECT pid FROM pg_locks WHERE locktype = 'advisory'")
+                    .getFirst();
+            CommandResult.run(List.of("sh", "-c", "kill -STOP $0", pid)).requireSuccess();
+            try {
+                source.execute("DELETE FROM price");
 
-            expectStall("A frozen process");
-        } finally {
-            CommandResult.run(List.of("sh", "-c", "kill -CONT $0", pid)).requireSuccess();
+                expectStall("A frozen process");
+            } finally {
+                CommandResult.run(List.of("sh", "-c", "kill -CONT $0", pid)).requireSuccess();
+            }
+            fixture.awaitExactSlices();
+            office.stop();
         }
-        fixture.awaitExactSlices();
     }
 
     @Test

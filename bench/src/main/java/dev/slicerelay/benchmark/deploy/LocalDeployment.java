@@ -24,9 +24,7 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
 
     private final Product product;
     private final SourceHost sourceHost;
-    private final List<Integer> offices;
     private final List<Integer> processOffices;
-    private final List<Integer> loadedOffices;
     private final List<RelayHost> relays;
     private final OfficeHost officeHost;
     private final List<TcpProxy> proxies = new ArrayList<>();
@@ -42,9 +40,7 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
             Path officeDirectory) {
         this.product = product;
         this.sourceHost = sourceHost;
-        offices = options.getRunningOffices();
         processOffices = options.getProcessOffices();
-        loadedOffices = options.getLoadedOffices();
         relays = IntStream.rangeClosed(1, options.getRelayCount())
                 .mapToObj(number -> new RelayHost(
                         product,
@@ -52,7 +48,8 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
                         "127.0.0.1:" + Ports.allocatePort(),
                         relayDirectory.resolve("relay-" + number)))
                 .toList();
-        officeHost = new OfficeHost(options, product, monitor, officeDirectory, offices, product.createTokens(dataset));
+        officeHost = new OfficeHost(
+                options, product, monitor, officeDirectory, options.getRunningOffices(), product.createTokens(dataset));
     }
 
     public Product getProduct() {
@@ -75,13 +72,8 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
                         "relayBuildSeconds",
                         Figures.measureSeconds(() -> Parallel.forEach(relays, relays.size(), RelayHost::startRelay)));
         times.set("relayAfterBuild", relays.getFirst().describeSize());
-        LOG.info("Loading {} offices after {}", loadedOffices.size(), times);
-        times.put("firstLoadSeconds", Figures.measureSeconds(() -> {
-            startOffices(loadedOffices, 0);
-            product.waitForOffices(loadedOffices);
-        }));
-        startOffices(offices.subList(loadedOffices.size(), offices.size()), 0);
-        return times;
+        LOG.info("The relays are ready: {}", times);
+        return times.put("firstLoadSeconds", officeHost.loadOffices(getRelayAddresses()));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.benchmark.measure.ClockOffset;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
+import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.LocalWrite;
 import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
@@ -40,6 +41,7 @@ public final class OfficeHost implements AutoCloseable {
     private final Product product;
     private final Path directory;
     private final List<Integer> offices;
+    private final List<Integer> loadedOffices;
     private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
     private final Map<Integer, LocalWriter> writers = new ConcurrentHashMap<>();
     private final Queue<LocalWrite> localWrites = new ConcurrentLinkedQueue<>();
@@ -58,11 +60,30 @@ public final class OfficeHost implements AutoCloseable {
         this.product = product;
         this.directory = directory;
         this.offices = offices;
+        loadedOffices = offices.stream()
+                .filter(Set.copyOf(options.getLoadedOffices())::contains)
+                .toList();
+        if (loadedOffices.size() < offices.size() && options.getProcessOffices().containsAll(loadedOffices)) {
+            throw new IllegalArgumentException(
+                    "--loaded-offices " + options.getLoadedOffices().size()
+                            + " must include a checksum-only client of each office machine");
+        }
         for (int office : offices) {
             FileTrees.writeText(resolveFile(office, "office.token"), tokens.get(office - 1));
             FileTrees.deleteTree(resolveFile(office, "deliveries.log"));
         }
         monitor.addRole("offices", () -> product.streamPids(name -> name.startsWith(NAME_PREFIX)));
+    }
+
+    /** Starts all offices of this machine, and returns the seconds until those with a first load were current. */
+    public double loadOffices(List<String> relayAddresses) throws Exception {
+        LOG.info("Loading {} of {} offices", loadedOffices.size(), offices.size());
+        double loadSeconds = Figures.measureSeconds(() -> {
+            startOffices(loadedOffices, relayAddresses);
+            product.waitForOffices(loadedOffices);
+        });
+        startOffices(offices.subList(loadedOffices.size(), offices.size()), relayAddresses);
+        return loadSeconds;
     }
 
     public void startOffices(List<Integer> startedOffices, List<String> relayAddresses) throws Exception {
@@ -90,7 +111,7 @@ public final class OfficeHost implements AutoCloseable {
 
     /** The offices with a first load must be current before one without it starts. */
     private ChecksumDatabase createChecksumDatabase(int office) {
-        int lastLoadedOffice = options.getLoadedOffices().getLast();
+        int lastLoadedOffice = loadedOffices.getLast();
         return office <= lastLoadedOffice
                 ? new ChecksumDatabase()
                 : requireNonNull(checksumClients.get(lastLoadedOffice))
