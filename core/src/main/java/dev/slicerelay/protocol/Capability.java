@@ -14,6 +14,9 @@ public enum Capability {
     /** The office uses {@link Message.KeyOrigins} and {@link Message.DeclaredKey}, and ignores {@link Message.ComparedKeys}. */
     KEY_ORIGINS,
 
+    /** The relay answers {@link Message.WriteBatch}. */
+    OFFICE_WRITES,
+
     /** The office echoes {@link Message.Ping}. */
     PING,
 

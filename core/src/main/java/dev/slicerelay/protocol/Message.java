@@ -5,8 +5,10 @@ import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.KeyOrigin;
+import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -274,6 +276,31 @@ public sealed interface Message {
 
     /** One page of the office's complete exception list, which it sends after {@link Welcome} and after a change. */
     record ExceptionPage(boolean first, boolean last, List<ExceptionEntry> entries) implements Message {}
+
+    /**
+     * An office's next writes, for a relay with {@link Capability#OFFICE_WRITES}, which answers with {@link WriteResult}. A stream
+     * starts at the office's first write without a receipt, and the relay decides its batches only in order.
+     *
+     * @param streamId random
+     * @param batchIndex counts the stream's batches from 0
+     * @param signature see {@link WriteSigner}
+     */
+    record WriteBatch(long streamId, long batchIndex, List<OfficeWrite> writes, byte[] signature) implements Message {
+        /** The most that an office leaves unanswered, as the sum of {@link #getWeight}. One write may weigh more. */
+        public static final int MAX_WINDOW_BYTES = 768 * 1024;
+
+        /** Returns an upper bound of the bytes that {@code write} takes in a frame. */
+        public static long getWeight(OfficeWrite write) {
+            return 64L + 3L * write.writeId().length() + write.operations().getBytes(StandardCharsets.UTF_8).length;
+        }
+    }
+
+    /**
+     * Answers a {@link WriteBatch}. The outcome of each write reaches the office as a receipt, in a delivery.
+     *
+     * @param error empty if the source has decided every write. Otherwise the stream has ended, and the office starts another.
+     */
+    record WriteResult(long streamId, long batchIndex, String error) implements Message {}
 
     /** Makes the office retry its parked, held and retained rows now. */
     record RetryParked() implements Message {}

@@ -116,6 +116,7 @@ public final class MessageCodec {
                         ConnectionFormats.FORMATS,
                         DeliveryFormats.FORMATS,
                         ReportFormats.FORMATS,
+                        WriteFormats.FORMATS,
                         ComparisonFormats.FORMATS)
                 .flatMap(List::stream)
                 .collect(Collectors.toUnmodifiableMap(key, format -> format));

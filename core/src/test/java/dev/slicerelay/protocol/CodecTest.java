@@ -11,6 +11,7 @@ import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.KeyDeclaration;
 import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
@@ -221,6 +222,12 @@ class CodecTest {
                 new Message.Status(generateReport(random)),
                 new Message.ExceptionPage(true, false, List.of(entry, entry)),
                 new Message.RetryParked(),
+                new Message.WriteBatch(
+                        generateLong(random),
+                        generateLong(random),
+                        List.of(new OfficeWrite("ü", generateLong(random), new Position(-1, 2, 3), "[]", 2)),
+                        generateBytes(random)),
+                new Message.WriteResult(generateLong(random), generateLong(random), "error"),
                 new Message.ComparisonRequest(generateLong(random), generateQuery(random)),
                 new Message.ComparisonPage(generateLong(random), generateBytes(random), random.nextBoolean()),
                 new Message.EndComparison(generateLong(random)));

@@ -1,0 +1,60 @@
+package dev.slicerelay.model;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated table of an office's receipts, which a {@link Schema} has while the rules permit writes. Its key starts with
+ * {@code write_id} and {@code nonce}. The column {@code state} is {@code applied}, {@code rejected} or {@code discarded}, and
+ * {@code reason} and {@code result} are text.
+ *
+ * <p>The {@link Column#initialValue} of {@code write_id} lists the writable tables. No office ever adds that column, and offices of
+ * release 0.3.0 reject a schema with any new field.
+ */
+public final class ReceiptTable {
+    public static final String NAMESPACE = "public";
+    public static final String NAME = "_slicerelay_receipt";
+    public static final String WRITE_ID_COLUMN = "write_id";
+
+    private static final Pattern ENTRY = Pattern.compile("(\\d{1,19})(?::(\\d{1,10}))?");
+
+    private ReceiptTable() {}
+
+    /**
+     * A replicated table that offices may write.
+     *
+     * @param officeColumnId the column in which the source puts the office's id if an insert omits it
+     */
+    public record WritableTable(long tableId, @Nullable Integer officeColumnId) {}
+
+    public static boolean isReceiptTable(Table table) {
+        return table.name().equals(NAME) && table.namespace().equals(NAMESPACE);
+    }
+
+    public static Optional<Table> findTable(Schema schema) {
+        return schema.tables().stream().filter(ReceiptTable::isReceiptTable).findAny();
+    }
+
+    /** Returns the initial value of {@link #WRITE_ID_COLUMN}. */
+    public static String formatWritableTables(List<WritableTable> tables) {
+        return tables.stream()
+                .map(table -> table.tableId() + (table.officeColumnId() == null ? "" : ":" + table.officeColumnId()))
+                .collect(Collectors.joining(","));
+    }
+
+    public static List<WritableTable> listWritableTables(Schema schema) {
+        return findTable(schema).stream()
+                .flatMap(table -> table.columns().stream())
+                .filter(column -> column.name().equals(WRITE_ID_COLUMN))
+                .flatMap(column -> ENTRY.matcher(Objects.requireNonNullElse(column.initialValue(), ""))
+                        .results())
+                .map(entry -> new WritableTable(
+                        Long.parseLong(entry.group(1)),
+                        entry.group(2) == null ? null : Integer.valueOf(entry.group(2))))
+                .toList();
+    }
+}

@@ -1,0 +1,44 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.protocol.Message.WriteBatch;
+import dev.slicerelay.protocol.Message.WriteResult;
+import java.util.List;
+
+/** The formats of the messages that carry an office's writes to the source. */
+final class WriteFormats {
+    static final List<MessageFormat<?>> FORMATS = List.of(
+            new MessageFormat<>(
+                    50,
+                    WriteBatch.class,
+                    (m, output) -> writeSignedFields(m, output).writeFields(m.signature()),
+                    input -> new WriteBatch(
+                            input.readLong(),
+                            input.readLong(),
+                            input.readRecords(WriteFormats::readWrite),
+                            input.readBytes())),
+            new MessageFormat<>(
+                    51,
+                    WriteResult.class,
+                    (m, output) -> output.writeFields(m.streamId(), m.batchIndex(), m.error()),
+                    input -> new WriteResult(input.readLong(), input.readLong(), input.readString())));
+
+    private WriteFormats() {}
+
+    static FieldWriter writeSignedFields(WriteBatch batch, FieldWriter output) {
+        return output.writeFields(batch.streamId(), batch.batchIndex())
+                .writeRecords(
+                        batch.writes(),
+                        (write, fields) -> fields.writeFields(
+                                write.writeId(),
+                                write.nonce(),
+                                write.position(),
+                                write.operations(),
+                                write.byteCount()));
+    }
+
+    private static OfficeWrite readWrite(FieldReader input) {
+        return new OfficeWrite(
+                input.readString(), input.readLong(), input.readPosition(), input.readString(), input.readLong());
+    }
+}

@@ -1,0 +1,51 @@
+package dev.slicerelay.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Message.WriteBatch;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WriteSignerTest {
+    private static final String HASH = "ab".repeat(32);
+    private static final Position POSITION = new Position(1, 2, 3);
+    private static final OfficeWrite FIRST = new OfficeWrite("a", 1, POSITION, "[]", 2);
+    private static final OfficeWrite SECOND = new OfficeWrite("b", 2, POSITION, "[]", 2);
+
+    private final WriteSigner signer = new WriteSigner("7", HASH);
+    private final WriteBatch batch = signer.signBatch(5, 1, List.of(FIRST, SECOND));
+
+    @Test
+    void acceptsItsOwnBatchAfterTheWire() {
+        assertThat(signer.hasSigned((WriteBatch) MessageCodec.decodeMessage(MessageCodec.encodeMessage(batch))))
+                .isTrue();
+    }
+
+    @Test
+    void refusesAnotherOfficeOrToken() {
+        assertThat(new WriteSigner("8", HASH).hasSigned(batch)).isFalse();
+        assertThat(new WriteSigner("7", "cd".repeat(32)).hasSigned(batch)).isFalse();
+    }
+
+    @Test
+    void refusesEveryAlteration() {
+        byte[] signature = batch.signature();
+        assertThat(List.of(
+                        new WriteBatch(6, 1, batch.writes(), signature),
+                        new WriteBatch(5, 0, batch.writes(), signature),
+                        new WriteBatch(5, 1, List.of(SECOND, FIRST), signature),
+                        new WriteBatch(5, 1, List.of(SECOND), signature),
+                        replaceSecond(new OfficeWrite("c", 2, POSITION, "[]", 2)),
+                        replaceSecond(new OfficeWrite("b", 3, POSITION, "[]", 2)),
+                        replaceSecond(new OfficeWrite("b", 2, new Position(1, 1, 3), "[]", 2)),
+                        replaceSecond(new OfficeWrite("b", 2, POSITION, "{}", 2)),
+                        replaceSecond(new OfficeWrite("b", 2, POSITION, "[]", 2_000_000))))
+                .noneMatch(signer::hasSigned);
+    }
+
+    private WriteBatch replaceSecond(OfficeWrite write) {
+        return new WriteBatch(5, 1, List.of(FIRST, write), batch.signature());
+    }
+}
