@@ -22,4 +22,6 @@ public enum Capability {
 
     /** The office keeps the chunks before a {@link Message.TransferProgress}, and offers them in its next Hello. */
     TRANSFER_PROGRESS,
+    /** The office can use edges, and keeps each {@link AccessMessage.Permit}. */
+    EDGES,
 }

@@ -112,13 +112,13 @@ final class ConnectionFormats {
                         : input.readRecord(ConnectionFormats::readPeer));
     }
 
-    private static void writePeer(Peer peer, FieldWriter output) {
+    static void writePeer(Peer peer, FieldWriter output) {
         List<String> names =
                 peer.capabilities().stream().map(Capability::name).sorted().toList();
         output.writeFields(peer.protocolVersion(), names, peer.release(), peer.platform());
     }
 
-    private static Peer readPeer(FieldReader input) {
+    static Peer readPeer(FieldReader input) {
         int protocolVersion = input.readInt();
         List<String> names = input.readList(FieldReader::readString);
         return new Peer(

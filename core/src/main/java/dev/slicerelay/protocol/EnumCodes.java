@@ -30,9 +30,13 @@ record EnumCodes<E extends Enum<E>>(
                     Reason.FOREIGN_HISTORY,
                     Reason.PROTOCOL_ERROR,
                     Reason.HISTORY_ACCEPTED,
-                    Reason.OTHER_RELAY),
+                    Reason.OTHER_RELAY,
+                    Reason.OUTSIDE_SCOPE),
             6,
             Reason.UNAVAILABLE);
+
+    static final EnumCodes<Token.Kind> TOKEN_KIND =
+            new EnumCodes<>(List.of(Token.Kind.OFFICE, Token.Kind.OFFICE_EDGE, Token.Kind.REGION_EDGE), 0, null);
 
     static final EnumCodes<Operation> OPERATION =
             new EnumCodes<>(List.of(Operation.INSERT, Operation.UPDATE, Operation.DELETE), 3, null);

@@ -1,5 +1,7 @@
 package dev.slicerelay.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.MalformedDataException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -21,18 +23,48 @@ public final class FrameSocket implements AutoCloseable {
     private final InputStream input;
     private final OutputStream output;
     private final int version;
+    private final @Nullable ServerIdentity server;
     private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
 
     private @Nullable ByteBuffer body;
     private @Nullable InterruptedChunk offeredChunk;
     private long silenceMillis;
+    private int maxBodyBytes;
     private @Nullable RateLimiter rateLimiter;
 
+    /** Creates a connection without TLS, for a test. */
     FrameSocket(CountingSocket socket, InputStream input, OutputStream output, int version) {
+        this(socket, input, output, version, null);
+    }
+
+    FrameSocket(
+            CountingSocket socket,
+            InputStream input,
+            OutputStream output,
+            int version,
+            @Nullable ServerIdentity server) {
+        this.server = server;
+        maxBodyBytes = server != null && server.edge() != null
+                ? MessageCodec.MAX_OFFICE_FRAME_BYTES
+                : MessageCodec.MAX_RELAY_FRAME_BYTES;
         this.version = version;
         this.socket = socket;
         this.input = input;
         this.output = output;
+    }
+
+    public ServerIdentity getServer() {
+        return requireNonNull(server);
+    }
+
+    /** Lifts the limit that keeps an edge without a permit from filling the heap. */
+    void allowLargeFrames() {
+        maxBodyBytes = MessageCodec.MAX_RELAY_FRAME_BYTES;
+    }
+
+    /** Returns the protocol version of the connection. */
+    public int getVersion() {
+        return version;
     }
 
     /** Limits the rate of later reads. The delays do not count as silence. */
@@ -84,8 +116,7 @@ public final class FrameSocket implements AutoCloseable {
         try {
             if (body == null) {
                 fillBuffer(header, Long.MAX_VALUE);
-                body = ByteBuffer.allocate(
-                        MessageCodec.checkFrameLength(header.getInt(0), MessageCodec.MAX_RELAY_FRAME_BYTES));
+                body = ByteBuffer.allocate(MessageCodec.checkFrameLength(header.getInt(0), maxBodyBytes));
                 header.clear();
             }
             byte[] bytes = fillBuffer(body, TimeUnit.MILLISECONDS.toNanos(timeoutMillis));

@@ -27,6 +27,9 @@ public sealed interface Message {
     /** The lowest one, which is that of the previous release. */
     int MIN_VERSION = Version4Adapter.VERSION;
 
+    /** A group of messages that has a file of its own. */
+    sealed interface Group extends Message permits AccessMessage {}
+
     /**
      * Opens an office's session.
      *
@@ -173,7 +176,9 @@ public sealed interface Message {
             /** An operator accepted a history. The office reconnects to the same relay, for its new {@link Welcome}. */
             HISTORY_ACCEPTED,
             /** The relay does not have the {@link Hello#relayId}. */
-            OTHER_RELAY
+            OTHER_RELAY,
+            /** The edge does not serve this office; another edge or a central relay may. */
+            OUTSIDE_SCOPE
         }
     }
 

@@ -24,6 +24,9 @@ public final class MessageCodec {
     /** The largest body that a relay accepts from an authenticated office. */
     public static final int MAX_OFFICE_FRAME_BYTES = 1024 * 1024;
 
+    /** The largest body that a relay accepts from an authenticated edge. */
+    public static final int MAX_EDGE_FRAME_BYTES = 16 * 1024 * 1024;
+
     /** The largest body that an office accepts from a relay. */
     static final int MAX_RELAY_FRAME_BYTES = ChunkCodec.MAX_DECODED_BYTES + 1024 * 1024;
 
@@ -113,6 +116,7 @@ public final class MessageCodec {
 
     private static <K> Map<K, MessageFormat<?>> indexFormats(Function<MessageFormat<?>, K> key) {
         return Stream.of(
+                        AccessFormats.FORMATS,
                         ConnectionFormats.FORMATS,
                         DeliveryFormats.FORMATS,
                         ReportFormats.FORMATS,

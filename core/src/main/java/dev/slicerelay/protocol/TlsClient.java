@@ -43,11 +43,15 @@ public final class TlsClient {
 
     /** Trusts only the certificate whose SHA-256 hash is {@code fingerprint}. */
     public TlsClient(String fingerprint) {
-        this(fingerprint, null);
+        this(fingerprint, null, false);
     }
 
-    /** Connects only through {@code proxy}, unless it is null. */
+    /** Also trusts the edges whose certificate that one has signed. Connects only through {@code proxy}, unless it is null. */
     public TlsClient(String fingerprint, @Nullable HttpProxy proxy) {
+        this(fingerprint, proxy, true);
+    }
+
+    private TlsClient(String fingerprint, @Nullable HttpProxy proxy, boolean trustsEdges) {
         this.proxy = proxy;
         try {
             context = PROVIDER_CLASS == null
@@ -58,7 +62,8 @@ public final class TlsClient {
                                     .asSubclass(Provider.class)
                                     .getConstructor()
                                     .newInstance());
-            context.init(new KeyManager[0], new TrustManager[] {new PinnedTrustManager(fingerprint)}, null);
+            context.init(
+                    new KeyManager[0], new TrustManager[] {new PinnedTrustManager(fingerprint, trustsEdges)}, null);
         } catch (GeneralSecurityException | ReflectiveOperationException e) {
             throw new IllegalStateException("cannot initialize " + PROTOCOL, e);
         }
@@ -119,7 +124,11 @@ public final class TlsClient {
                     ? Message.VERSION
                     : Version4Adapter.VERSION;
             return new FrameSocket(
-                    socket, new BufferedInputStream(tls.getInputStream()), tls.getOutputStream(), version);
+                    socket,
+                    new BufferedInputStream(tls.getInputStream()),
+                    tls.getOutputStream(),
+                    version,
+                    ServerIdentity.fromSocket(tls));
         } catch (IOException | RuntimeException e) {
             socket.close();
             throw e;
@@ -127,14 +136,24 @@ public final class TlsClient {
     }
 
     /** Ignores names and validity dates, so that neither a new address nor a wrong clock disconnects an office. */
-    private record PinnedTrustManager(String fingerprint) implements X509TrustManager {
+    private record PinnedTrustManager(String fingerprint, boolean trustsEdges) implements X509TrustManager {
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-            String actual = Token.computeDigest(chain[0].getEncoded());
+            X509Certificate pinned = chain[chain.length - 1];
+            String actual = Token.computeDigest(pinned.getEncoded());
             if (!actual.equals(fingerprint)) {
                 throw new CertificateException(
                         "wrong relay identity: its certificate has fingerprint " + actual + ", expected " + fingerprint
                                 + "; check that the relay and the token belong to the same source");
+            } else if (chain.length > (trustsEdges ? 2 : 1)) {
+                throw new CertificateException("wrong relay identity: it is not a central relay");
+            } else if (chain.length == 2) {
+                try {
+                    chain[0].verify(pinned.getPublicKey());
+                } catch (GeneralSecurityException e) {
+                    throw new CertificateException(
+                            "wrong relay identity: no central relay has signed its certificate", e);
+                }
             }
         }
 

@@ -18,21 +18,47 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * An office's credential.
+ * The credential of an office or an edge.
  *
+ * @param officeId for {@link Kind#REGION_EDGE}, the name of the region
  * @param installationId the random id of the installation in the source that issued the token
  * @param secret {@link #SECRET_BYTES} random bytes in hexadecimal
  * @param fingerprint the SHA-256 hash of the relays' certificate in hexadecimal
  */
-public record Token(String officeId, long installationId, String secret, String fingerprint) {
+public record Token(Kind kind, String officeId, long installationId, String secret, String fingerprint) {
     public static final int SECRET_BYTES = 32;
 
     private static final String PREFIX = "slicerelay1";
-    private static final Pattern SYNTAX =
-            Pattern.compile(PREFIX + ":((?:[\\w.*+-]|%[0-9A-F]{2})*+):([0-9a-f]{16}):([0-9a-f]{64}):([0-9a-f]{64})");
+    private static final Pattern SYNTAX = Pattern.compile("(" + PREFIX
+            + "(?:-edge|-region)?):((?:[\\w.*+-]|%[0-9A-F]{2})*+):([0-9a-f]{16}):([0-9a-f]{64}):([0-9a-f]{64})");
     private static final HexFormat HEX = HexFormat.of();
+
+    /** The node that may use a token. */
+    public enum Kind {
+        OFFICE(PREFIX),
+        /** An edge for the devices of one office. */
+        OFFICE_EDGE(PREFIX + "-edge"),
+        REGION_EDGE(PREFIX + "-region");
+
+        private final String prefix;
+
+        Kind(String prefix) {
+            this.prefix = prefix;
+        }
+
+        /** Returns the name of the offices that an edge of this kind serves, such as {@code region 3}. */
+        public String describeScope(String subject) {
+            return (this == REGION_EDGE ? "region " : "office ") + subject;
+        }
+    }
+
+    /** Creates the token of an office. */
+    public Token(String officeId, long installationId, String secret, String fingerprint) {
+        this(Kind.OFFICE, officeId, installationId, secret, fingerprint);
+    }
 
     /** Parses the result of {@link #formatLine}, or throws a {@link ConfigurationException} that does not repeat it. */
     public static Token parse(String line) {
@@ -42,10 +68,14 @@ public record Token(String officeId, long installationId, String secret, String 
                     + " prints, which starts with '" + PREFIX + ":' in this version");
         }
         return new Token(
-                URLDecoder.decode(matcher.group(1), UTF_8),
-                HexFormat.fromHexDigitsToLong(matcher.group(2)),
-                matcher.group(3),
-                matcher.group(4));
+                Stream.of(Kind.values())
+                        .filter(kind -> kind.prefix.equals(matcher.group(1)))
+                        .findAny()
+                        .orElseThrow(),
+                URLDecoder.decode(matcher.group(2), UTF_8),
+                HexFormat.fromHexDigitsToLong(matcher.group(3)),
+                matcher.group(4),
+                matcher.group(5));
     }
 
     /** Reads a token file, or throws {@link ConfigurationException}. */
@@ -92,10 +122,25 @@ public record Token(String officeId, long installationId, String secret, String 
         return HEX.parseHex(secret);
     }
 
+    /** Returns the hash that the source stores. */
+    public String computeSecretHash() {
+        return computeDigest(getSecretBytes());
+    }
+
+    /** Returns whether {@code other} is for the same office or edge of the same installation. */
+    public boolean hasSameHolder(Token other) {
+        return other.kind == kind && other.officeId.equals(officeId) && other.installationId == installationId;
+    }
+
     /** Returns the token, including its secret, as one line of ASCII without a line terminator. */
     public String formatLine() {
         return String.join(
-                ":", PREFIX, URLEncoder.encode(officeId, UTF_8), HEX.toHexDigits(installationId), secret, fingerprint);
+                ":",
+                kind.prefix,
+                URLEncoder.encode(officeId, UTF_8),
+                HEX.toHexDigits(installationId),
+                secret,
+                fingerprint);
     }
 
     /** Omits the secret. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -43,7 +44,13 @@ class CodecTest {
     @Test
     void generatesEveryMessageType() {
         assertThat(generateMessages(new Random(0)).stream().<Class<?>>map(Message::getClass))
-                .containsOnly(Message.class.getPermittedSubclasses());
+                .hasSameElementsAs(listRecordClasses(Message.class).toList());
+    }
+
+    private static Stream<Class<?>> listRecordClasses(Class<?> type) {
+        return type.isRecord()
+                ? Stream.of(type)
+                : Stream.of(type.getPermittedSubclasses()).flatMap(CodecTest::listRecordClasses);
     }
 
     @ParameterizedTest
@@ -139,11 +146,25 @@ class CodecTest {
 
     private static List<Message> generateMessages(Random random) {
         return Stream.of(
+                        generateAccessMessages(random),
                         generateConnectionMessages(random),
                         generateDeliveryMessages(random),
                         generateReportMessages(random))
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private static List<Message> generateAccessMessages(Random random) {
+        byte[] bytes = Long.toString(random.nextLong()).getBytes(UTF_8);
+        return List.of(
+                new AccessMessage.Proof(
+                        new TokenClaim(Token.Kind.REGION_EDGE, "Süd", random.nextLong(), true, "key", bytes), bytes),
+                new AccessMessage.Permit("region", random.nextLong(), List.of("a", "b"), bytes),
+                new AccessMessage.ReplacementToken(bytes),
+                new AccessMessage.TokenRefusal(bytes),
+                new AccessMessage.EdgeHello("edge:7400", Peer.LOCAL),
+                new AccessMessage.Call(random.nextLong(), "{}"),
+                new AccessMessage.Answer(random.nextLong(), random.nextBoolean(), "[]"));
     }
 
     private static List<Message> generateConnectionMessages(Random random) {

@@ -9,10 +9,11 @@ import dev.slicerelay.office.RelaySelector.DisconnectCause;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.InterruptedChunk;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.ProofExchange;
 import dev.slicerelay.protocol.RateLimiter;
-import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -32,7 +33,7 @@ final class ConnectionLoop {
     /** The consecutive failures, about 15 s of retries, up to which an unavailable relay causes no warning. */
     private static final int ROUTINE_REJECTION_COUNT = 10;
 
-    private final TokenFile tokenFile;
+    private final OfficeCredentials credentials;
     private final @Nullable RateLimiter rateLimiter;
     private final OfficeSession session;
     private final CountDownLatch stopSignal;
@@ -42,16 +43,16 @@ final class ConnectionLoop {
 
     ConnectionLoop(
             List<Endpoint> relays,
-            TokenFile tokenFile,
+            OfficeCredentials credentials,
             @Nullable RateLimiter rateLimiter,
             OfficeSession session,
             CountDownLatch stopSignal) {
         this.stopSignal = stopSignal;
-        this.tokenFile = tokenFile;
+        this.credentials = credentials;
         this.rateLimiter = rateLimiter;
         this.session = session;
         selector = new RelaySelector(
-                tokenFile.getToken().officeId(),
+                credentials.getToken().officeId(),
                 relays,
                 session,
                 MonotonicClock::getMonotonicMillis,
@@ -62,7 +63,7 @@ final class ConnectionLoop {
     void run() throws InterruptedException {
         while (isRunning()) {
             RelaySelector.Attempt attempt = selector.startAttempt();
-            waitUntil(tokenFile
+            waitUntil(credentials
                     .connect(dialer ->
                             dialer.connect(attempt.candidates(), attempt.sticky(), selector.getFailureCount()))
                     .map(connection -> selector.onDisconnected(serveConnection(connection)))
@@ -72,18 +73,24 @@ final class ConnectionLoop {
 
     private DisconnectCause serveConnection(RelayConnection connection) {
         Endpoint relay = connection.relay();
-        try (SocketLink link = new SocketLink(connection.socket());
+        FrameSocket socket = connection.socket();
+        boolean isProved = false;
+        try (SocketLink link = new SocketLink(socket);
                 ProbeConnections probeConnections = new ProbeConnections()) {
-            selector.onConnected(relay, new SocketProber(tokenFile, probeConnections));
-            connection.socket().setRateLimiter(rateLimiter);
+            selector.onConnected(relay, new SocketProber(credentials, probeConnections));
+            ProofExchange exchange =
+                    credentials.startExchange(socket, socket.getServer().edge() != null && session.hasPosition());
+            isProved = true;
+            link.setTranslator(exchange::translateOutbound);
+            socket.setRateLimiter(rateLimiter);
             if (interruptedChunk != null) {
-                connection.socket().offerChunk(interruptedChunk);
+                socket.offerChunk(interruptedChunk);
             }
-            sendHello(connection, link);
+            sendHello(connection, link, exchange.getHelloSecret());
             link.startWriter();
             do {
-                receiveMessage(connection);
-            } while (isRunning() && !selector.shouldMove(connection.socket().getSilenceMillis()));
+                receiveMessage(connection, exchange);
+            } while (isRunning() && !selector.shouldMove(socket.getSilenceMillis()));
             return DisconnectCause.MOVED;
         } catch (IOException e) {
             logFailure("Lost the connection to relay " + relay + ": " + e.getMessage());
@@ -98,23 +105,24 @@ final class ConnectionLoop {
             handleLocalFailure(e);
             return DisconnectCause.LOCAL_FAILURE;
         } finally {
-            interruptedChunk = connection.socket().getInterruptedChunk();
+            interruptedChunk = isProved ? socket.getInterruptedChunk() : interruptedChunk;
         }
     }
 
-    private void sendHello(RelayConnection connection, SocketLink link) {
-        Token token = tokenFile.getToken();
+    private void sendHello(RelayConnection connection, SocketLink link, byte[] secret) {
+        String officeId = credentials.getToken().officeId();
         try {
-            session.onConnected(link, token.officeId(), token.getSecretBytes(), selector.getRequiredRelayId());
+            session.onConnected(link, officeId, secret, selector.getRequiredRelayId());
         } catch (OfficeDatabaseException e) {
-            FailureReporter.reportFailure(connection, token, e);
+            FailureReporter.reportFailure(connection, officeId, secret, e);
             throw e;
         }
     }
 
     private void handleRejection(Endpoint relay, RejectedException rejection) {
         Message.Rejection.Reason reason = rejection.getReason();
-        if (reason == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
+        if (reason == Message.Rejection.Reason.UNAUTHORIZED
+                && !credentials.getTokenFile().reloadToken()) {
             throw rejection;
         }
         if (reason == Message.Rejection.Reason.HISTORY_ACCEPTED
@@ -127,10 +135,11 @@ final class ConnectionLoop {
         }
     }
 
-    private void receiveMessage(RelayConnection connection) throws IOException {
+    private void receiveMessage(RelayConnection connection, ProofExchange exchange) throws IOException {
         long startMillis = getMonotonicMillis();
         session.checkFreshnessIfDue();
-        Message message = connection.socket().pollMessage(session.runTimers());
+        Message received = connection.socket().pollMessage(session.runTimers());
+        Message message = received == null ? null : exchange.translateInbound(received);
         if (message == null) {
             return;
         }
@@ -139,7 +148,7 @@ final class ConnectionLoop {
         if (message instanceof Message.Commit) {
             loggedFailure = "";
         } else if (message instanceof Message.Welcome) {
-            LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());
+            LOG.info("Office {} connected to relay {}", credentials.getToken().officeId(), connection.relay());
         }
     }
 
@@ -177,16 +186,16 @@ final class ConnectionLoop {
     }
 
     /** Gets the dialer for each probe, because a new token replaces it. */
-    private record SocketProber(TokenFile tokenFile, ProbeConnections connections) implements RelayProber {
+    private record SocketProber(OfficeCredentials credentials, ProbeConnections connections) implements RelayProber {
         @Override
         public Future<Optional<Endpoint>> findReadyRelay(
                 List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount) {
-            return tokenFile.getDialer().findReadyRelay(candidates, sticky, probe, failedAttemptCount);
+            return credentials.getDialer().findReadyRelay(candidates, sticky, probe, failedAttemptCount);
         }
 
         @Override
         public Future<Optional<Endpoint>> pollRelays(List<Endpoint> candidates, Message.Probe probe) {
-            return tokenFile.getDialer().pollRelays(candidates, probe, connections);
+            return credentials.getDialer().pollRelays(candidates, probe, connections);
         }
     }
 }

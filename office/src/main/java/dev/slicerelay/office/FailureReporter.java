@@ -1,11 +1,11 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.office.RelayDialer.RelayConnection;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Peer;
-import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,12 +17,27 @@ final class FailureReporter {
 
     private FailureReporter() {}
 
-    /** Sends the report as the first message of {@code connection}, and closes it. */
-    static void reportFailure(RelayConnection connection, Token token, OfficeDatabaseException failure) {
+    /** Sends the report over the new {@code connection}, and closes it. */
+    static void reportFailure(
+            RelayConnection connection, OfficeCredentials credentials, OfficeDatabaseException failure) {
+        try (FrameSocket socket = connection.socket()) {
+            reportFailure(
+                    connection,
+                    credentials.getToken().officeId(),
+                    credentials.startExchange(socket, true).getHelloSecret(),
+                    failure);
+        } catch (IOException | RejectedException | MalformedDataException e) {
+            LOG.debug("Cannot report a database failure to relay {}", connection.relay(), e);
+        }
+    }
+
+    /** Sends the report in place of Hello, and closes {@code connection}. */
+    static void reportFailure(
+            RelayConnection connection, String officeId, byte[] secret, OfficeDatabaseException failure) {
         try (FrameSocket socket = connection.socket()) {
             socket.writeMessage(Message.Hello.ofUnavailable(
-                    token.officeId(),
-                    token.getSecretBytes(),
+                    officeId,
+                    secret,
                     Message.Hello.Availability.DATABASE_UNAVAILABLE,
                     ExceptionReporter.truncateText(String.valueOf(failure.getMessage())),
                     Peer.LOCAL));

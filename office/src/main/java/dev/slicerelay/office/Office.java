@@ -60,7 +60,7 @@ public final class Office implements AutoCloseable {
     private final long minMergedRowCount;
     private final @Nullable RateLimiter rateLimiter;
     private final Path spoolDirectory;
-    private final TokenFile tokenFile;
+    private final OfficeCredentials credentials;
     private final @Nullable DeliveryLog deliveryLog;
     private final List<Consumer<AppliedDelivery>> listeners;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -69,8 +69,8 @@ public final class Office implements AutoCloseable {
 
     private volatile @Nullable Throwable failure;
 
-    private Office(Builder builder, TokenFile tokenFile) {
-        this.tokenFile = tokenFile;
+    private Office(Builder builder, OfficeCredentials credentials) {
+        this.credentials = credentials;
         relays = builder.relays;
         databaseTarget = builder.database;
         adopt = builder.adopt;
@@ -143,7 +143,7 @@ public final class Office implements AutoCloseable {
                     || e instanceof FatalDatabaseException;
             LOG.atError()
                     .setCause(expected ? null : e)
-                    .log("Office {} stopped: {}", tokenFile.getToken().officeId(), e.getMessage());
+                    .log("Office {} stopped: {}", credentials.getToken().officeId(), e.getMessage());
         }
     }
 
@@ -165,13 +165,13 @@ public final class Office implements AutoCloseable {
         try (database;
                 comparisonExecutor;
                 session) {
-            session.restoreProgress(new ProgressFile(spoolDirectory, tokenFile.getToken(), databaseTarget));
-            new ConnectionLoop(relays, tokenFile, rateLimiter, session, stopSignal).run();
+            session.restoreProgress(new ProgressFile(spoolDirectory, credentials.getToken(), databaseTarget));
+            new ConnectionLoop(relays, credentials, rateLimiter, session, stopSignal).run();
         }
     }
 
     private Optional<OfficeDatabase> openDatabase(Consumer<OfficeDatabaseException> onFailure) {
-        Token token = tokenFile.getToken();
+        Token token = credentials.getToken();
         try {
             loadCompressionLibrary();
             return Optional.of(OfficeDatabases.open(
@@ -197,11 +197,11 @@ public final class Office implements AutoCloseable {
     }
 
     private void reportFailure(OfficeDatabaseException error) {
-        Token token = tokenFile.getToken();
-        tokenFile
+        Token token = credentials.getToken();
+        credentials
                 .getDialer()
                 .connect(RelaySelector.rankRelays(token.officeId(), relays), null, 0)
-                .ifPresent(connection -> FailureReporter.reportFailure(connection, token, error));
+                .ifPresent(connection -> FailureReporter.reportFailure(connection, credentials, error));
     }
 
     private final class SessionListener implements OfficeSession.Listener {
@@ -252,14 +252,16 @@ public final class Office implements AutoCloseable {
         @Override
         public void onCurrent() {
             if (exitsWhenCurrent) {
-                LOG.info("Office {} is current, and stops", tokenFile.getToken().officeId());
+                LOG.info(
+                        "Office {} is current, and stops",
+                        credentials.getToken().officeId());
                 stopSignal.countDown();
             }
         }
 
         @Override
         public boolean storeToken(Token token) {
-            return tokenFile.storeToken(token);
+            return credentials.getTokenFile().storeToken(token);
         }
     }
 
@@ -370,7 +372,7 @@ public final class Office implements AutoCloseable {
             if (customDatabase == null) {
                 TemporaryFiles.registerFallback(getSpoolDirectory());
             }
-            Office office = new Office(this, new TokenFile(tokenFile, proxy));
+            Office office = new Office(this, new OfficeCredentials(tokenFile, getSpoolDirectory(), proxy));
             office.thread.start();
             return office;
         }

@@ -125,6 +125,15 @@ public final class OfficeSession implements AutoCloseable {
         receiver.restoreProgress(file);
     }
 
+    /** Returns false only if the office is known to have applied no delivery. */
+    boolean hasPosition() {
+        try {
+            return !database.getReport().position().equals(Position.NONE);
+        } catch (OfficeDatabaseException _) {
+            return true;
+        }
+    }
+
     /** Sends Hello on a new connection. See {@link Message.Hello#relayId}. */
     public void onConnected(RelayLink link, String officeId, byte[] secret, long relayId) {
         connection = new AwaitingWelcome(link);

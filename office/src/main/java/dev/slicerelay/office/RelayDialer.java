@@ -4,6 +4,8 @@ import static dev.slicerelay.office.HandshakeTimeouts.MAX_TIMEOUT_MILLIS;
 import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
 
 import dev.slicerelay.io.Backoff;
+import dev.slicerelay.protocol.EdgeScope;
+import dev.slicerelay.protocol.EdgeTrust;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.HttpProxy;
@@ -33,13 +35,15 @@ final class RelayDialer implements FailoverPolicy.Prober {
     private static final int STICKY_TIMEOUT_FACTOR = 3;
 
     private final HandshakeTimeouts timeouts;
+    private final EdgeTrust trust;
 
     /** The last logged failure of each relay, so that endless retries do not fill the log. */
     private final Map<Endpoint, String> loggedFailures = new ConcurrentHashMap<>();
 
     record RelayConnection(Endpoint relay, FrameSocket socket) {}
 
-    RelayDialer(String fingerprint, @Nullable HttpProxy proxy) {
+    RelayDialer(String fingerprint, @Nullable HttpProxy proxy, EdgeTrust trust) {
+        this.trust = trust;
         timeouts = new HandshakeTimeouts(new TlsClient(fingerprint, proxy));
     }
 
@@ -128,6 +132,11 @@ final class RelayDialer implements FailoverPolicy.Prober {
     /** Returns the answer, and passes the connection to {@code releaser}. Without an answer, closes the connection. */
     private Optional<Boolean> probeRelay(
             RelayConnection connection, Message.Probe probe, int timeoutMillis, Consumer<RelayConnection> releaser) {
+        EdgeScope edge = connection.socket().getServer().edge();
+        if (edge != null && !trust.mayServe(edge)) {
+            releaser.accept(connection);
+            return Optional.of(false);
+        }
         try {
             connection.socket().writeMessage(probe);
             if (connection.socket().readMessage(timeouts.getTimeout(connection.relay(), timeoutMillis))

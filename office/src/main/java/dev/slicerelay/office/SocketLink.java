@@ -7,6 +7,7 @@ import dev.slicerelay.protocol.Message;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class SocketLink implements RelayLink, AutoCloseable {
 
     // Guarded by this.
     private final Queue<Message> queue = new ArrayDeque<>();
+    private UnaryOperator<Message> translator = UnaryOperator.identity();
     private boolean stopped;
     private boolean queuedSinceAck;
     private int heartbeatCountSinceAck;
@@ -35,6 +37,11 @@ final class SocketLink implements RelayLink, AutoCloseable {
 
     SocketLink(FrameSocket socket) {
         this.socket = socket;
+    }
+
+    /** Sets the function that replaces each queued message, on the thread that sends it. */
+    synchronized void setTranslator(UnaryOperator<Message> function) {
+        translator = function;
     }
 
     /** Starts the thread. Call it after queueing Hello, which no heartbeat may precede. */
@@ -51,7 +58,7 @@ final class SocketLink implements RelayLink, AutoCloseable {
             lastWriteMillis = getMonotonicMillis();
             writeMessage(message);
         } else {
-            queue.add(message);
+            queue.add(translator.apply(message));
             notifyAll();
         }
         queuedSinceAck = !isAck;

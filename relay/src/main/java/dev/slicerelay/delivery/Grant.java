@@ -8,16 +8,21 @@ import dev.slicerelay.model.Position;
  * @param firstHorizon the horizon since which the token and its branch have had the office id. An office at an earlier position is reconciled, because
  *     a catch-up would name keys that left its slice before then.
  * @param isSuperseded whether the token is suspended or paused, and its id has another that is not, so that it does not represent the office
+ * @param device see {@link dev.slicerelay.protocol.DeviceId}
  */
-public record Grant(Scope scope, long firstHorizon, boolean isSuperseded) {
+public record Grant(Scope scope, long firstHorizon, boolean isSuperseded, String device) {
     public static final Grant UNRESTRICTED = new Grant(Scope.SLICE, 0);
 
     public Grant(Scope scope, long firstHorizon) {
-        this(scope, firstHorizon, false);
+        this(scope, firstHorizon, false, "");
     }
 
     public Grant markSuperseded() {
-        return new Grant(scope, firstHorizon, true);
+        return new Grant(scope, firstHorizon, true, device);
+    }
+
+    public Grant withDevice(String name) {
+        return new Grant(scope, firstHorizon, isSuperseded, name);
     }
 
     /** Returns false if the token's office id may be another office's. */

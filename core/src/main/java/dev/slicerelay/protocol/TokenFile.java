@@ -1,68 +1,62 @@
-package dev.slicerelay.office;
+package dev.slicerelay.protocol;
+
+import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
-import dev.slicerelay.office.RelayDialer.RelayConnection;
-import dev.slicerelay.protocol.HttpProxy;
-import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The office's current token, its file, and a dialer for the certificate that it pins. Not thread-safe. */
-final class TokenFile {
+/** The current token of an office or an edge, and its file. Not thread-safe. */
+public final class TokenFile {
     private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
 
     private final Path path;
-    private final @Nullable HttpProxy proxy;
-    private final Map<String, RelayDialer> dialers = new HashMap<>();
+
     private Token token;
     private @Nullable Token unstoredToken;
 
-    TokenFile(Path path, @Nullable HttpProxy proxy) {
+    /** Reads {@code path}, or throws {@link ConfigurationException}. */
+    public TokenFile(Path path) {
         this.path = path;
-        this.proxy = proxy;
         token = Token.readFile(path);
     }
 
-    Token getToken() {
+    public Token getToken() {
         return token;
     }
 
-    RelayDialer getDialer() {
-        return getDialer(token);
-    }
-
-    private RelayDialer getDialer(Token pinning) {
-        return dialers.computeIfAbsent(pinning.fingerprint(), fingerprint -> new RelayDialer(fingerprint, proxy));
+    /** Reads what is known about edges, which is saved beside the token or, if that directory is read-only, in {@code otherDirectory}. */
+    public EdgeTrust openEdgeTrust(Path otherDirectory) {
+        return new EdgeTrust(
+                token, List.of(requireNonNull(path.toAbsolutePath().getParent()), otherDirectory.toAbsolutePath()));
     }
 
     /**
-     * Connects with the current token's dialer. If that fails and an operator has installed a token for another certificate,
-     * tries that one, and changes to it once a relay has that certificate.
+     * Runs {@code attempt} with the fingerprint that the current token pins. If that fails and an operator has installed a token for another
+     * certificate, tries that one, and changes to it once a relay has that certificate.
      */
-    Optional<RelayConnection> connect(Function<RelayDialer, Optional<RelayConnection>> attempt) {
-        return attempt.apply(getDialer())
+    public <T> Optional<T> connect(Function<String, Optional<T>> attempt) {
+        return attempt.apply(token.fingerprint())
                 .or(() -> findInstalledToken()
                         .filter(installed -> !installed.fingerprint().equals(token.fingerprint()))
-                        .flatMap(
-                                installed -> attempt.apply(getDialer(installed)).map(connection -> {
+                        .flatMap(installed -> attempt.apply(installed.fingerprint())
+                                .map(connection -> {
                                     token = installed;
                                     return connection;
                                 })));
     }
 
-    /** Implements {@link OfficeSession.Listener#storeToken}. */
-    boolean storeToken(Token replacement) {
-        if (!isSameOffice(replacement)) {
+    /** Stores {@code replacement}, and returns true only if it is durable, since the old token then ends. */
+    public boolean storeToken(Token replacement) {
+        if (!token.hasSameHolder(replacement)) {
             throw new MalformedDataException("the replacement token is for another office or source");
         }
         try {
@@ -84,8 +78,8 @@ final class TokenFile {
         return true;
     }
 
-    /** Reads the file again. Returns true if an operator has put another token for this office in it. */
-    boolean reloadToken() {
+    /** Reads the file again. Returns true if an operator has put another token for the same holder in it. */
+    public boolean reloadToken() {
         Optional<Token> installed = findInstalledToken();
         token = installed.orElse(token);
         return installed.isPresent();
@@ -93,14 +87,11 @@ final class TokenFile {
 
     private Optional<Token> findInstalledToken() {
         try {
-            return Optional.of(Token.readFile(path)).filter(stored -> !stored.equals(token) && isSameOffice(stored));
+            return Optional.of(Token.readFile(path))
+                    .filter(stored -> !stored.equals(token) && token.hasSameHolder(stored));
         } catch (ConfigurationException e) {
             LOG.debug("The token file is unusable, so the current token stays in use", e);
             return Optional.empty();
         }
-    }
-
-    private boolean isSameOffice(Token other) {
-        return other.officeId().equals(token.officeId()) && other.installationId() == token.installationId();
     }
 }

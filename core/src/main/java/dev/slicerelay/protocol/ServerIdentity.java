@@ -1,0 +1,31 @@
+package dev.slicerelay.protocol;
+
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relay or edge that has completed a client's handshake.
+ *
+ * @param pinned the certificate of the central relays, which has signed that of an edge
+ * @param edge null for a central relay
+ * @param binding the connection's {@link ChannelBinding}
+ */
+public record ServerIdentity(
+        X509Certificate pinned, @Nullable EdgeScope edge, byte[] binding) {
+    /** The trust manager has checked the chain, in this handshake or in the one that it resumes. */
+    static ServerIdentity fromSocket(SSLSocket socket) throws SSLException {
+        Certificate[] chain = socket.getSession().getPeerCertificates();
+        try {
+            return new ServerIdentity(
+                    (X509Certificate) chain[chain.length - 1],
+                    chain.length == 1 ? null : EdgeScope.fromCertificate((X509Certificate) chain[0]),
+                    ChannelBinding.exportBinding(socket));
+        } catch (CertificateException e) {
+            throw new SSLException(e.getMessage(), e);
+        }
+    }
+}
