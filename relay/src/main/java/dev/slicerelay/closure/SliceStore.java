@@ -3,7 +3,6 @@ package dev.slicerelay.closure;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
@@ -11,24 +10,17 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.StoreThreading;
 import dev.slicerelay.store.memory.ParallelTasks;
-import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;
-import dev.slicerelay.store.sets.OfficeSets;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's copy of the captured tables, with the office set of every row.
@@ -44,37 +36,18 @@ import org.jspecify.annotations.Nullable;
  * #prepareDefinition} and the methods that continue it build the other parts between batches, and need no exclusion. The batch
  * that {@link #changeDefinition} starts builds whatever is still missing, and has the difference between the slices as its changes.
  */
-public final class SliceStore implements Slices, AutoCloseable {
+public final class SliceStore extends TableStore {
     /** In the units of {@link BuildQueue}: up to a few tenths of a second. */
     private static final long PREPARATION_STEP_COST = 1 << 21;
 
-    private enum State {
-        LOADING,
-
-        /** The slices are those of a checkpoint whose rules are unknown, so they can be read and not updated. */
-        AWAITING_DEFINITION,
-        COMMITTED,
-        WRITING,
-        FAILED
-    }
-
-    private record SpilledEntries(long horizon, SpillArray entries) {}
-
-    private final StoreResources resources;
     private final OfficeDirectory offices;
     private final KeyGraph graph;
-    private final SlotIndexCache slotIndexes =
-            new SlotIndexCache(Runtime.getRuntime().maxMemory() / 6);
-    private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
-    private final AtomicBoolean isClosed = new AtomicBoolean();
-    private volatile State state = State.LOADING;
 
     private BatchWriter writer;
     private boolean acceptsPendingRows;
-    private @Nullable CompletableFuture<Position> checkpoint;
 
     private SliceStore(StoreResources resources, Definition definition, Function<Table, TableGraph> tableFactory) {
-        this.resources = resources;
+        super(resources);
         offices = new OfficeDirectory(definition.getOfficesTable(), resources.getSets());
         graph = new KeyGraph(
                 resources,
@@ -272,6 +245,7 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     /** Reads the stored rows that the queued writes need, so that the disk is not waited for while the readers are excluded. */
+    @Override
     public void readQueuedRows() {
         if (state == State.COMMITTED && writer.hasQueuedWrites()) {
             runWrite(writer::readQueuedRows);
@@ -303,6 +277,7 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     /** Computes the office sets at {@code position} and returns the batch's net effect, which is empty for the load. */
+    @Override
     public ChangeSet commitBatch(Position position) {
         requireState(state != State.FAILED && state != State.AWAITING_DEFINITION, "commitBatch");
         State previousState = writer.hasQueuedWrites() ? State.WRITING : state;
@@ -315,10 +290,8 @@ public final class SliceStore implements Slices, AutoCloseable {
         ChangeSet changes = previousState == State.WRITING || (previousState == State.COMMITTED && graph.readsClock())
                 ? finishBatch(position)
                 : ChangeSet.EMPTY;
-        slotIndexes.evictUnusedIndexes(position.createdMicros());
         // An edge may reference ids that only its unfinished multisets would mark as used.
-        resources.commitBatch(position, graph.getBuildQueue().isEmpty());
-        state = State.COMMITTED;
+        finishCommit(position, graph.getBuildQueue().isEmpty());
         return changes;
     }
 
@@ -343,16 +316,7 @@ public final class SliceStore implements Slices, AutoCloseable {
         graph.resolveNewOffices();
         graph.getStages().forEach(Stage::propagateChanges);
         graph.publishActiveLayers();
-        getTables().forEach(slotIndexes::updateIndexes);
-        SpillArray entries = resources.createSpillArray();
-        try {
-            return new ChangeSetBuilder(getTables(), resources, offices.getSlotLimit(), entries)
-                    .buildChangeSet(offices.commitBatch());
-        } finally {
-            if (entries.isSpilled()) {
-                spilledChangeSets.add(new SpilledEntries(position.horizon(), entries));
-            }
-        }
+        return buildChangeSet(position, offices.commitBatch());
     }
 
     private void toggleOffices() {
@@ -364,38 +328,6 @@ public final class SliceStore implements Slices, AutoCloseable {
                 offices.toggleOffice(getImages().readImage(oldAddress == RowImages.ABSENT ? newAddress : oldAddress));
             }
         }
-    }
-
-    /**
-     * Allows the reuse of the row ids and change sets that are needed only before {@code graphHorizon}, and of
-     * the addresses that are needed only before {@code imageHorizon}.
-     *
-     * @throws MalformedDataException if any thread has read a damaged image
-     */
-    public void releaseHorizons(long graphHorizon, long imageHorizon) throws MalformedDataException {
-        requireState(state != State.FAILED && state != State.WRITING, "releaseHorizons");
-        runWrite(() -> resources.releaseHorizons(graphHorizon, imageHorizon));
-        while (!spilledChangeSets.isEmpty() && spilledChangeSets.getFirst().horizon() < graphHorizon) {
-            spilledChangeSets.removeFirst().entries().close();
-        }
-    }
-
-    /**
-     * Starts to save the last committed batch in the background, and returns the position that becomes durable. While an
-     * earlier checkpoint is running, it returns that one. A failed checkpoint leaves the previous one valid.
-     */
-    public CompletableFuture<Position> startCheckpoint() {
-        requireBetweenBatches("startCheckpoint");
-        if (checkpoint == null || checkpoint.isDone()) {
-            ByteWriter output = new ByteWriter();
-            SavedDefinition.writeDefinition(getDefinition(), output);
-            getTables().forEach(table -> table.writeState(output));
-            offices.writeState(output);
-
-            graph.flushAllocators();
-            checkpoint = resources.startCheckpoint(output.toByteArray());
-        }
-        return checkpoint.copy();
     }
 
     /** Returns why the row with {@code key} is or is not in the slice of {@code slot}. It holds {@code readLock} only briefly. */
@@ -413,56 +345,14 @@ public final class SliceStore implements Slices, AutoCloseable {
         return Explainer.explainRow(committedGraph, getSets(), slot, table, key, readLock);
     }
 
-    /** Returns the position of the last commit, or {@link Position#NONE} during the load. */
-    public Position getPosition() {
-        return resources.getPosition();
-    }
-
     /** Returns the pending definition, or else the active one. Thread-safe. */
     public Definition getLatestDefinition() {
         return graph.getLatestDefinition();
     }
 
-    /** Returns a random number that {@link #create} chose and that checkpoints preserve. */
-    public long getStoreId() {
-        return resources.getStoreId();
-    }
-
-    /** Returns the number of rows in all tables. It is approximate while the writer is not excluded. */
-    public long getRowCount() {
-        return getTables().stream()
-                .mapToLong(table -> table.index.getRowCount())
-                .sum();
-    }
-
-    /** Returns the allocated off-heap memory, which excludes the page cache of the image log. Thread-safe. */
-    public long getMemoryBytes() {
-        return resources.getAllocatedBytes();
-    }
-
-    /** Returns the size of the current row versions on disk. It is thread-safe, and approximate while the writer is not excluded. */
-    public long getLiveImageBytes() {
-        return resources.getLiveImageBytes();
-    }
-
     @Override
     public Definition getDefinition() {
         return graph.getActive().definition();
-    }
-
-    @Override
-    public int getTableId(int table) {
-        return getTables().get(table).getId();
-    }
-
-    @Override
-    public RowImages getImages() {
-        return resources.getImages();
-    }
-
-    @Override
-    public OfficeSets getSets() {
-        return resources.getSets();
     }
 
     @Override
@@ -481,61 +371,8 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     @Override
-    public LayoutHorizons getLayoutHorizons(int table) {
-        return getTables().get(table).rows.layoutHistory.getHorizons();
-    }
-
-    @Override
-    public int getRowLimit(int table) {
-        return getCommittedTable(table).getRowLimit();
-    }
-
-    @Override
-    public int findRow(int table, byte[] key) {
-        return getCommittedTable(table).index.findId(key);
-    }
-
-    @Override
-    public long getAddress(int table, int row) {
-        return getCommittedTable(table).index.getAddress(row);
-    }
-
-    @Override
-    public int getSet(int table, int row) {
-        return getCommittedTable(table).rows.getSet(row);
-    }
-
-    @Override
-    public void scanRows(int table, int fromRow, int toRow, int slot, long changedAfter, RowConsumer consumer) {
-        TableGraph scanned = getCommittedTable(table);
-        int endRow = Math.min(toRow, scanned.getRowLimit());
-        SliceScan scan = new SliceScan(scanned.rows, getSets(), slot, changedAfter, consumer);
-        SlotIndex index = changedAfter < 0
-                ? slotIndexes.findIndex(scanned, fromRow, endRow, slot, getSets(), getSlotLimit())
-                : null;
-        if (index == null) {
-            scan.scanRows(fromRow, endRow);
-        } else {
-            scan.scanRange(fromRow, endRow, index);
-        }
-    }
-
-    private List<TableGraph> getTables() {
+    List<TableGraph> getTables() {
         return graph.getActive().tables();
-    }
-
-    /** Returns false during the load, once a batch has applied a write, and after a failed write. */
-    public boolean isBetweenBatches() {
-        return state == State.COMMITTED || state == State.AWAITING_DEFINITION;
-    }
-
-    private void requireBetweenBatches(String operation) {
-        requireState(isBetweenBatches(), operation);
-    }
-
-    private TableGraph getCommittedTable(int table) {
-        requireBetweenBatches("reading");
-        return getTables().get(table);
     }
 
     private void startQueuedWrite(String operation) {
@@ -545,36 +382,16 @@ public final class SliceStore implements Slices, AutoCloseable {
         }
     }
 
-    private void startWrite(String operation) {
-        requireState(state == State.COMMITTED || state == State.WRITING, operation);
-        if (state == State.COMMITTED) {
-            state = State.WRITING;
-        }
-    }
-
-    private void runWrite(Runnable write) {
-        try {
-            write.run();
-        } catch (RuntimeException | Error e) {
-            state = State.FAILED;
-            throw e;
-        }
-    }
-
-    private void requireState(boolean isAllowed, String operation) {
-        if (!isAllowed || isClosed.get()) {
-            throw new IllegalStateException(
-                    operation + " is not allowed in store state " + (isClosed.get() ? "CLOSED" : state));
-        }
-    }
-
-    /** Cancels a running checkpoint and frees the memory. Later reads of it fail with {@link IllegalStateException}. */
     @Override
-    public void close() {
-        if (!isClosed.getAndSet(true)) {
-            spilledChangeSets.forEach(spilled -> spilled.entries().close());
-            graph.close();
-            resources.close();
-        }
+    void writeState(ByteWriter output) {
+        SavedDefinition.writeDefinition(getDefinition(), output);
+        getTables().forEach(table -> table.writeState(output));
+        offices.writeState(output);
+        graph.flushAllocators();
+    }
+
+    @Override
+    void closeTables() {
+        graph.close();
     }
 }
