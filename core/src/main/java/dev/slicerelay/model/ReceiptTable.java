@@ -8,17 +8,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated table of an office's receipts, which a {@link Schema} has while the rules permit writes. Its key starts with
- * {@code write_id} and {@code nonce}. The column {@code state} is {@code applied}, {@code rejected} or {@code discarded}, and
- * {@code reason} and {@code result} are text.
+ * The replicated table of an office's receipts, which a {@link Schema} has once the rules have permitted writes. Its key starts with the
+ * {@link OfficeWrite#nonce}. Each new version of a receipt has a higher {@code number}. The column {@code state} is {@code applied},
+ * {@code rejected} or {@code discarded}, and {@code reason} and {@code result} are text.
  *
- * <p>The {@link Column#initialValue} of {@code write_id} lists the writable tables. No office ever adds that column, and offices of
+ * <p>The {@link Column#initialValue} of {@code state} lists the writable tables. No office ever adds that column, and offices of
  * release 0.3.0 reject a schema with any new field.
  */
 public final class ReceiptTable {
     public static final String NAMESPACE = "public";
     public static final String NAME = "_slicerelay_receipt";
-    public static final String WRITE_ID_COLUMN = "write_id";
+    public static final String STATE_COLUMN = "state";
 
     private static final Pattern ENTRY = Pattern.compile("(\\d{1,19})(?::(\\d{1,10}))?");
 
@@ -39,7 +39,24 @@ public final class ReceiptTable {
         return schema.tables().stream().filter(ReceiptTable::isReceiptTable).findAny();
     }
 
-    /** Returns the initial value of {@link #WRITE_ID_COLUMN}. */
+    /** Returns a hash of the ids and names of all tables and columns, which identifies the names that a write uses. */
+    public static long hashNames(Schema schema) {
+        long sum = 0;
+        for (Table table : schema.tables()) {
+            ByteWriter output = new ByteWriter();
+            output.writeVarint(table.id());
+            output.writeString(table.namespace());
+            output.writeString(table.name());
+            for (Column column : table.columns()) {
+                output.writeVarint(column.id());
+                output.writeString(column.name());
+            }
+            sum += Hashing.hashBytes(output.toByteArray());
+        }
+        return sum;
+    }
+
+    /** Returns the initial value of {@link #STATE_COLUMN}. */
     public static String formatWritableTables(List<WritableTable> tables) {
         return tables.stream()
                 .map(table -> table.tableId() + (table.officeColumnId() == null ? "" : ":" + table.officeColumnId()))
@@ -49,7 +66,7 @@ public final class ReceiptTable {
     public static List<WritableTable> listWritableTables(Schema schema) {
         return findTable(schema).stream()
                 .flatMap(table -> table.columns().stream())
-                .filter(column -> column.name().equals(WRITE_ID_COLUMN))
+                .filter(column -> column.name().equals(STATE_COLUMN))
                 .flatMap(column -> ENTRY.matcher(Objects.requireNonNullElse(column.initialValue(), ""))
                         .results())
                 .map(entry -> new WritableTable(

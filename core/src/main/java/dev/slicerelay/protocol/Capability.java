@@ -14,7 +14,7 @@ public enum Capability {
     /** The office uses {@link Message.KeyOrigins} and {@link Message.DeclaredKey}, and ignores {@link Message.ComparedKeys}. */
     KEY_ORIGINS,
 
-    /** The relay answers {@link Message.WriteBatch}. */
+    /** The relay answers {@link Message.WriteBatch}. The office uses {@link Message.SourceHistory}. */
     OFFICE_WRITES,
 
     /** The office echoes {@link Message.Ping}. */

@@ -11,6 +11,7 @@ import dev.slicerelay.model.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -288,15 +289,25 @@ public sealed interface Message {
      *
      * @param streamId random
      * @param batchIndex counts the stream's batches from 0
+     * @param settledNumber the office no longer needs its receipts up to this number
      * @param signature see {@link WriteSigner}
      */
-    record WriteBatch(long streamId, long batchIndex, List<OfficeWrite> writes, byte[] signature) implements Message {
-        /** The most that an office leaves unanswered, as the sum of {@link #getWeight}. One write may weigh more. */
+    record WriteBatch(long streamId, long batchIndex, List<OfficeWrite> writes, long settledNumber, byte[] signature)
+            implements Message {
+        /** The most that an office leaves unanswered, as the sum of {@link #computeWeight}. One write may weigh more. */
         public static final int MAX_WINDOW_BYTES = 768 * 1024;
 
         /** Returns an upper bound of the bytes that {@code write} takes in a frame. */
-        public static long getWeight(OfficeWrite write) {
-            return 64L + 3L * write.writeId().length() + write.operations().getBytes(StandardCharsets.UTF_8).length;
+        public static long computeWeight(OfficeWrite write) {
+            String texts = write.writeId() + write.operations() + Objects.requireNonNullElse(write.lostResult(), "");
+            return 80L + texts.getBytes(StandardCharsets.UTF_8).length;
+        }
+
+        /** Returns an upper bound of the length of this message's frame. */
+        public long computeWeight() {
+            return 48L
+                    + signature.length
+                    + writes.stream().mapToLong(WriteBatch::computeWeight).sum();
         }
     }
 
@@ -305,7 +316,19 @@ public sealed interface Message {
      *
      * @param error empty if the source has decided every write. Otherwise the stream has ended, and the office starts another.
      */
-    record WriteResult(long streamId, long batchIndex, String error) implements Message {}
+    record WriteResult(long streamId, long batchIndex, String error) implements Message {
+        public static WriteResult forBatch(WriteBatch batch, String error) {
+            return new WriteResult(batch.streamId(), batch.batchIndex(), error);
+        }
+    }
+
+    /**
+     * Precedes {@link Welcome} if the source has lost the position of an office with {@link Capability#OFFICE_WRITES}. That office
+     * sends the writes again whose receipts it got outside this history.
+     *
+     * @param epochEnds the last horizon of each epoch of the source's history
+     */
+    record SourceHistory(List<Position> epochEnds) implements Message {}
 
     /** Makes the office retry its parked, held and retained rows now. */
     record RetryParked() implements Message {}

@@ -33,12 +33,9 @@ public final class WriteSigner {
         return new WriteSigner(token.officeId(), Token.computeDigest(token.getSecretBytes()));
     }
 
-    public WriteBatch signBatch(long streamId, long batchIndex, List<OfficeWrite> writes) {
-        return new WriteBatch(
-                streamId,
-                batchIndex,
-                writes,
-                computeSignature(new WriteBatch(streamId, batchIndex, writes, new byte[0])));
+    public WriteBatch signBatch(long streamId, long batchIndex, List<OfficeWrite> writes, long settledNumber) {
+        WriteBatch unsigned = new WriteBatch(streamId, batchIndex, writes, settledNumber, new byte[0]);
+        return new WriteBatch(streamId, batchIndex, writes, settledNumber, computeSignature(unsigned));
     }
 
     public boolean hasSigned(WriteBatch batch) {

@@ -246,9 +246,11 @@ class CodecTest {
                 new Message.WriteBatch(
                         generateLong(random),
                         generateLong(random),
-                        List.of(new OfficeWrite("ü", generateLong(random), new Position(-1, 2, 3), "[]", 2)),
+                        List.of(new OfficeWrite("ü", generateLong(random), new Position(-1, 2, 3), 4, "[]", 2, "[{}]")),
+                        generateLong(random),
                         generateBytes(random)),
                 new Message.WriteResult(generateLong(random), generateLong(random), "error"),
+                new Message.SourceHistory(List.of(new Position(-1, Long.MAX_VALUE, 0))),
                 new Message.ComparisonRequest(generateLong(random), generateQuery(random)),
                 new Message.ComparisonPage(generateLong(random), generateBytes(random), random.nextBoolean()),
                 new Message.EndComparison(generateLong(random)));

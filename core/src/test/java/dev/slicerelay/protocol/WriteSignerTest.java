@@ -11,11 +11,11 @@ import org.junit.jupiter.api.Test;
 class WriteSignerTest {
     private static final String HASH = "ab".repeat(32);
     private static final Position POSITION = new Position(1, 2, 3);
-    private static final OfficeWrite FIRST = new OfficeWrite("a", 1, POSITION, "[]", 2);
-    private static final OfficeWrite SECOND = new OfficeWrite("b", 2, POSITION, "[]", 2);
+    private static final OfficeWrite FIRST = new OfficeWrite("a", 1, POSITION, 4, "[]", 2, null);
+    private static final OfficeWrite SECOND = new OfficeWrite("b", 2, POSITION, 4, "[]", 2, null);
 
     private final WriteSigner signer = new WriteSigner("7", HASH);
-    private final WriteBatch batch = signer.signBatch(5, 1, List.of(FIRST, SECOND));
+    private final WriteBatch batch = signer.signBatch(5, 1, List.of(FIRST, SECOND), 9);
 
     @Test
     void acceptsItsOwnBatchAfterTheWire() {
@@ -33,19 +33,22 @@ class WriteSignerTest {
     void refusesEveryAlteration() {
         byte[] signature = batch.signature();
         assertThat(List.of(
-                        new WriteBatch(6, 1, batch.writes(), signature),
-                        new WriteBatch(5, 0, batch.writes(), signature),
-                        new WriteBatch(5, 1, List.of(SECOND, FIRST), signature),
-                        new WriteBatch(5, 1, List.of(SECOND), signature),
-                        replaceSecond(new OfficeWrite("c", 2, POSITION, "[]", 2)),
-                        replaceSecond(new OfficeWrite("b", 3, POSITION, "[]", 2)),
-                        replaceSecond(new OfficeWrite("b", 2, new Position(1, 1, 3), "[]", 2)),
-                        replaceSecond(new OfficeWrite("b", 2, POSITION, "{}", 2)),
-                        replaceSecond(new OfficeWrite("b", 2, POSITION, "[]", 2_000_000))))
+                        new WriteBatch(5, 1, batch.writes(), 10, signature),
+                        replaceSecond(new OfficeWrite("b", 2, POSITION, 5, "[]", 2, null)),
+                        replaceSecond(new OfficeWrite("b", 2, POSITION, 4, "[]", 2, "[]")),
+                        new WriteBatch(6, 1, batch.writes(), 9, signature),
+                        new WriteBatch(5, 0, batch.writes(), 9, signature),
+                        new WriteBatch(5, 1, List.of(SECOND, FIRST), 9, signature),
+                        new WriteBatch(5, 1, List.of(SECOND), 9, signature),
+                        replaceSecond(new OfficeWrite("c", 2, POSITION, 4, "[]", 2, null)),
+                        replaceSecond(new OfficeWrite("b", 3, POSITION, 4, "[]", 2, null)),
+                        replaceSecond(new OfficeWrite("b", 2, new Position(1, 1, 3), 4, "[]", 2, null)),
+                        replaceSecond(new OfficeWrite("b", 2, POSITION, 4, "{}", 2, null)),
+                        replaceSecond(new OfficeWrite("b", 2, POSITION, 4, "[]", 2_000_000, null))))
                 .noneMatch(signer::hasSigned);
     }
 
     private WriteBatch replaceSecond(OfficeWrite write) {
-        return new WriteBatch(5, 1, List.of(FIRST, write), batch.signature());
+        return new WriteBatch(5, 1, List.of(FIRST, write), 9, batch.signature());
     }
 }

@@ -42,6 +42,7 @@ public final class DeliveryHub implements SessionAcceptor {
     private final Map<String, CompletableFuture<ComparisonSession>> comparisonRequests = new ConcurrentSkipListMap<>();
 
     private volatile BiConsumer<Position, Set<String>> officeListener = (_, _) -> {};
+    private volatile WriteHandler writeHandler = WriteHandler.UNAVAILABLE;
 
     public DeliveryHub(DeliveryRuntime runtime, DeliveryOptions options, SessionObserver observer) {
         this.runtime = runtime;
@@ -173,7 +174,12 @@ public final class DeliveryHub implements SessionAcceptor {
                 hello,
                 grant);
         session.start(registry.put(hello.officeId(), session));
-        return session;
+        return new WriteForwarder(session, link, hello.officeId(), writeHandler);
+    }
+
+    /** Sets where the writes of later sessions go. */
+    public void setWriteHandler(WriteHandler handler) {
+        writeHandler = handler;
     }
 
     public List<SessionStatus> listSessions() {

@@ -2,6 +2,7 @@ package dev.slicerelay.security;
 
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlReplica;
+import dev.slicerelay.delivery.WriteStreams;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
 import java.util.Collection;
@@ -93,6 +94,11 @@ public final class Authenticator implements ControlReplica.Listener {
     public boolean mayBeLost(Message.Hello hello, boolean mayHaveLostPosition) {
         return !index.hasEndedSecret(hello.officeId(), Token.computeDigest(hello.secret()))
                 && (replica.provesRevocations() || (mayHaveLostPosition && !index.hasRevokedOffice(hello.officeId())));
+    }
+
+    /** Returns the secrets that may sign writes of {@code officeId}. There are none while this relay could miss a revocation. */
+    public List<WriteStreams.Signer> listWriteSigners(String officeId) {
+        return isExpired() ? List.of() : WriteSigners.listSigners(index.listCredentials(officeId));
     }
 
     Optional<CredentialIndex.Credential> findCredential(Token token) {

@@ -76,6 +76,14 @@ final class CredentialIndex {
         return hashes.isEmpty() ? hasRevokedOffice(officeId) : hashes.contains(secretHash);
     }
 
+    List<Credential> listCredentials(String officeId) {
+        List<ControlEntry> entries = listEntries(officeId);
+        return entries.stream()
+                .filter(entry -> entry.hasKind(ControlEntry.TOKEN))
+                .map(entry -> createCredential(entry, entries))
+                .toList();
+    }
+
     /** Returns whether all tokens of {@code officeId} were revoked at some time. */
     boolean hasRevokedOffice(String officeId) {
         return listEntries(officeId).stream().anyMatch(entry -> entry.hasKind(ControlEntry.OFFICE_REVOCATION));
