@@ -31,6 +31,25 @@ converted to instants before they are hashed.
 A rewrite of the key together with another column would pause every office if all columns were compared. Columns that the same migration has altered are left
 out, but only if the remaining values are unique. Otherwise the ids could have been exchanged unseen.
 
+## Updates that a restore undoes
+
+A new token copied its office's identity, which an update keeps. An update passed an id to a new branch, a restore undid it, and the new branch's token
+received the earlier branch's rows. A lost rename has the same records, so the only proof is that the source's history contains the row for which the token
+was created.
+
+| Option | Result |
+|---|---|
+| A new identity at each `token create` | It pauses the office's other tokens. Not built. |
+| The row's digest in the office's entry | Each update of the offices table would write the log, and later updates would pause the token. Not built. |
+| Pause the token when a relay returns it | The relay serves it until that write has succeeded. Not built. |
+| **A digest in the token, and a confirmation that is not durable** | The token is paused from the moment of the restore, until the row or an operator confirms it. |
+
+It costs one more entry for each token, and a `token reinstate` after a restore that loses both a token and an earlier update of its row. Neither applies
+under an `identity_column`. Tokens of source format 6 have no digest, and keep the rule of release 0.3.0.
+
+`token reinstate --office` had a similar hole: its first run took the latest branch, and its second the one before. It now does nothing beside an active
+token, where `--id` names the token.
+
 ## What no mechanism can close
 
 Without `identity_column`, these have the same records and the same table as a harmless change, so the manual states them as the rule:

@@ -232,20 +232,41 @@ final class TokenCommand {
             footer = "  slicerelay token reinstate --office 7")
     static final class Reinstate extends SourceCommand {
         @ArgGroup(multiplicity = "1")
-        private OfficeSelection selection;
+        private Selection selection;
+
+        static final class Selection {
+            @Option(
+                    names = "--office",
+                    required = true,
+                    paramLabel = "ID",
+                    description = "One office that has no active token.")
+            @Nullable
+            String officeId;
+
+            @Option(names = "--all", required = true, description = "Every office that has no active token.")
+            boolean all;
+
+            @Option(
+                    names = "--id",
+                    required = true,
+                    paramLabel = "NUMBER",
+                    description = "One token, by its id in 'token list'.")
+            long tokenId;
+        }
 
         @Override
         int runCommand(Source source) throws SQLException {
             Installation.requireInstalled(source);
             TokenStore store = new TokenStore(source);
-            int tokenCount = selection.officeId == null
-                    ? store.reinstateAllTokens()
-                    : store.reinstateOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            int tokenCount = selection.officeId != null
+                    ? store.reinstateOfficeTokens(OfficeIds.resolveId(source, selection.officeId))
+                    : selection.all ? store.reinstateAllTokens() : store.reinstateToken(selection.tokenId);
             printResult(
                     Map.of("tokenCount", tokenCount),
                     tokenCount > 0
                             ? "Reinstated " + Formats.formatCount(tokenCount, "token") + "."
-                            : "No paused or suspended token of an office with a row matches; 'slicerelay token list' shows their states.");
+                            : "No paused or suspended token of an office with a row matches; 'slicerelay token list' shows their states."
+                                    + " Beside an active token, name it with --id.");
             return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
         }
     }

@@ -35,6 +35,9 @@ public record ControlEntry(
     public static final String PAUSE = "pause";
     public static final String RULES = "rules";
 
+    /** See {@link OfficeClaim}. */
+    public static final String CONFIRMATION = "confirmation";
+
     /** Replaces the token, certificate or secrets of its key. */
     public static final String REVOCATION = "revocation";
 

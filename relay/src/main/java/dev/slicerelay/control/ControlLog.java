@@ -85,6 +85,11 @@ public final class ControlLog {
         }
     }
 
+    /** As {@link #appendEntries}, with the confirmations of their claims. See {@link OfficeClaim}. */
+    public void appendClaims(List<ControlEntry> entries) throws SQLException {
+        appendEntries(OfficeClaim.addConfirmations(this, entries));
+    }
+
     /** Returns statements that append the entries which {@code jsonExpression} yields as a {@code jsonb} array, or none for NULL. */
     public String formatAppend(String jsonExpression) {
         return isFormat6

@@ -1,8 +1,11 @@
 package dev.slicerelay.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /** Hashes whose collisions are negligible. */
 public final class Digests {
@@ -16,5 +19,9 @@ public final class Digests {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    static String computeHexHash(String text) {
+        return HexFormat.of().toHexDigits(computeHash(text.getBytes(UTF_8)));
     }
 }

@@ -51,6 +51,12 @@ record OfficeRow(List<String> columnIds, List<Long> hashes) {
         return selected;
     }
 
+    /** Returns a hash of the value of {@code identityColumnId}, or of all values if that is null. */
+    String computeDigest(@Nullable String identityColumnId) {
+        return Digests.computeHexHash(selectHashes(identityColumnId == null ? columnIds : List.of(identityColumnId))
+                .toString());
+    }
+
     /** Returns the unquoted fields of PostgreSQL's text form of a row, with null for NULL, or nothing if {@code text} is not one. */
     static Optional<List<@Nullable String>> splitFields(String text) {
         if (!text.startsWith("(") || !text.endsWith(")")) {

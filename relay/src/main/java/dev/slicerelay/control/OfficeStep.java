@@ -1,12 +1,10 @@
 package dev.slicerelay.control;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -200,14 +198,11 @@ final class OfficeStep {
 
     /** Returns a hash of the identifying values of {@code row} that is not among {@code excludedIdentities}. */
     private String deriveIdentity(@Nullable OfficeRow row, List<String> excludedIdentities) {
-        String identityColumn = context.after.identityColumnId();
-        String identity = row == null
-                ? ""
-                : row.selectHashes(identityColumn == null ? row.columnIds() : List.of(identityColumn))
-                        .toString();
-        do {
-            identity = HexFormat.of().toHexDigits(Digests.computeHash(identity.getBytes(UTF_8)));
-        } while (excludedIdentities.contains(identity));
+        String identity =
+                row == null ? Digests.computeHexHash("") : row.computeDigest(context.after.identityColumnId());
+        while (excludedIdentities.contains(identity)) {
+            identity = Digests.computeHexHash(identity);
+        }
         return identity;
     }
 }

@@ -87,8 +87,10 @@ public final class SourceControlPlane implements ControlPlane {
     public void appendEntries(List<ControlEntry> entries) throws SQLException {
         for (int start = 0; start < entries.size(); start += MAX_BATCH_SIZE) {
             List<ControlEntry> batch = entries.subList(start, Math.min(entries.size(), start + MAX_BATCH_SIZE));
-            runOperation(log ->
-                    Sql.executeUpdate(log.getConnection(), formatAppend(log, batch), ControlJson.formatValue(batch)));
+            runOperation(log -> Sql.executeUpdate(
+                    log.getConnection(),
+                    formatAppend(log, batch),
+                    ControlJson.formatValue(OfficeClaim.addConfirmations(log, batch))));
         }
     }
 

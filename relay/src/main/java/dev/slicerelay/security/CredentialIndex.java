@@ -3,6 +3,7 @@ package dev.slicerelay.security;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.control.ControlEntry;
+import dev.slicerelay.control.OfficeClaim;
 import dev.slicerelay.control.OfficeIdentity;
 import dev.slicerelay.delivery.Grant;
 import java.util.ArrayList;
@@ -115,24 +116,32 @@ final class CredentialIndex {
                 findValue(entries, OfficeIdentity.formatKey(requireNonNull(entry.officeId())), OfficeIdentity.class);
         StoredToken.Binding binding =
                 findValue(entries, StoredToken.Binding.formatKey(entry.key()), StoredToken.Binding.class);
-        String identity = binding == null ? entry.parseValue(StoredToken.class).identity() : binding.identity();
+        OfficeClaim claim = binding == null
+                ? entry.parseValue(OfficeClaim.class)
+                : new OfficeClaim(binding.identity(), binding.rowDigest());
+        String identity = claim.identity();
+        Optional<ControlEntry> confirmation = findEntry(entries, claim.formatConfirmationKey(entry.key()));
+        boolean isConfirmed = claim.rowDigest() == null || confirmation.isPresent();
         Grant.Scope scope;
         if ((binding != null && binding.suspended())
                 || (office != null && office.closedIdentities().contains(identity))) {
             scope = Grant.Scope.SUSPENDED;
-        } else if (office != null && !office.identity().equals(identity)) {
+        } else if (office != null && !(office.identity().equals(identity) && isConfirmed)) {
             scope = Grant.Scope.PAUSED;
         } else {
             scope = office != null && office.hasRow() ? Grant.Scope.SLICE : Grant.Scope.ABSENT;
         }
-        return new Grant(scope, Math.max(entry.firstHorizon(), office == null ? 0 : office.sinceHorizon()));
+        long firstHorizon = Math.max(
+                entry.firstHorizon(),
+                confirmation.map(ControlEntry::firstHorizon).orElse(0L));
+        return new Grant(scope, Math.max(firstHorizon, office == null ? 0 : office.sinceHorizon()));
     }
 
     private static <T> @Nullable T findValue(List<ControlEntry> entries, String key, Class<T> type) {
-        return entries.stream()
-                .filter(entry -> entry.key().equals(key))
-                .findAny()
-                .map(entry -> entry.parseValue(type))
-                .orElse(null);
+        return findEntry(entries, key).map(entry -> entry.parseValue(type)).orElse(null);
+    }
+
+    private static Optional<ControlEntry> findEntry(List<ControlEntry> entries, String key) {
+        return entries.stream().filter(entry -> entry.key().equals(key)).findAny();
     }
 }

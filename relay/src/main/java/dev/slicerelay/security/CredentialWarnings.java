@@ -6,6 +6,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The states of credentials that need an operator. */
 public final class CredentialWarnings {
@@ -13,18 +14,23 @@ public final class CredentialWarnings {
 
     private CredentialWarnings() {}
 
-    private record BlockedOffice(String id, boolean isPaused, boolean hasRow) {}
+    private record BlockedOffice(
+            String id,
+            boolean isPaused,
+            boolean hasRow,
+            @Nullable Long pausedTokenId) {}
 
     public static List<Warning> readWarnings(Connection connection) throws SQLException {
         List<BlockedOffice> offices = Sql.queryRows(
                 connection,
                 ControlLog.open(connection)
                         .expandQuery(Sql.getResource(CredentialWarnings.class, "read-blocked-offices.sql")),
-                row -> new BlockedOffice(row.getString(1), row.getBoolean(2), row.getBoolean(3)));
+                row -> new BlockedOffice(
+                        row.getString(1), row.getBoolean(2), row.getBoolean(3), row.getObject(4, Long.class)));
         List<String> messages = offices.size() <= MAX_LISTED_OFFICES
                 ? offices.stream().map(CredentialWarnings::describeOffice).toList()
                 : List.of(offices.size()
-                        + " offices receive nothing, because their rows were replaced; 'slicerelay token list'"
+                        + " offices receive nothing, because their rows were replaced or restored; 'slicerelay token list'"
                         + " names them. If each id still belongs to the same branch, run 'slicerelay token reinstate --all'."
                         + " An identity_column in the rules lets them continue through a reload.");
         return messages.stream()
@@ -35,13 +41,19 @@ public final class CredentialWarnings {
     private static String describeOffice(BlockedOffice office) {
         String reinstatement = "'slicerelay token reinstate --office " + office.id() + "'";
         String suspension = "'slicerelay token suspend --office " + office.id() + "'";
+        if (office.pausedTokenId() != null) {
+            return "Token " + office.pausedTokenId() + " of office " + office.id()
+                    + " is paused, because it was created for another version of the office's row. If it belongs to the present"
+                    + " branch, run 'slicerelay token reinstate --id " + office.pausedTokenId() + "'. If not, run "
+                    + suspension + " to empty its office, or revoke it.";
+        }
         if (!office.isPaused()) {
             return "Office " + office.id() + " has a row, but its tokens are suspended. Create a new token, or run "
                     + reinstatement + " if it is the same branch.";
         }
         return office.hasRow()
                 ? "The row of office " + office.id()
-                        + " was replaced by a different one, so the office keeps its rows and receives"
+                        + " was replaced by a different one, or a restore has changed it, so the office keeps its rows and receives"
                         + " nothing. If it is the same branch, run " + reinstatement + ". If not, run " + suspension
                         + " to empty the office, and create a token for the new branch."
                 : "The row of office " + office.id()

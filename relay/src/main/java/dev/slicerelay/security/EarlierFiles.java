@@ -134,6 +134,7 @@ public final class EarlierFiles {
         return identity -> List.of(new StoredToken(
                         createdMicros,
                         isSuspended ? "replaced" : identity,
+                        null,
                         generation,
                         hash,
                         fingerprint,

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The value of a {@link ControlEntry#TOKEN} entry. Its key is random, and its version counts the steps of its rotations.
  *
  * @param identity that of its office when it was created, until a {@link Binding} replaces it. A source of format 6 assigns it for null.
+ * @param rowDigest see {@link dev.slicerelay.control.OfficeClaim}
  * @param generation the number of completed rotations
  * @param fingerprint the certificate that the office pins
  * @param nextHash that of the secret which {@code nextNonce} yields, while both secrets are valid
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record StoredToken(
         long createdMicros,
         @Nullable String identity,
+        @Nullable String rowDigest,
         long generation,
         String hash,
         String fingerprint,
@@ -33,7 +35,7 @@ record StoredToken(
     }
 
     /** The value of a {@link ControlEntry#BINDING} entry: an operator's decision on the token's office. A suspended token can only empty it. */
-    record Binding(String identity, boolean suspended) {
+    record Binding(@Nullable String identity, @Nullable String rowDigest, boolean suspended) {
         static String formatKey(String tokenKey) {
             return "binding/" + tokenKey;
         }
@@ -63,6 +65,7 @@ record StoredToken(
         return new StoredToken(
                 createdMicros,
                 identity,
+                rowDigest,
                 generation,
                 hash,
                 fingerprint,
@@ -76,10 +79,20 @@ record StoredToken(
     StoredToken withHeldSecret(String heldHash, String pinned) {
         return heldHash.equals(nextHash)
                 ? new StoredToken(
-                        createdMicros, identity, generation + 1, heldHash, pinned, null, null, nextNonce, hash)
+                        createdMicros,
+                        identity,
+                        rowDigest,
+                        generation + 1,
+                        heldHash,
+                        pinned,
+                        null,
+                        null,
+                        nextNonce,
+                        hash)
                 : new StoredToken(
                         createdMicros,
                         identity,
+                        rowDigest,
                         generation,
                         hash,
                         pinned,

@@ -3,6 +3,7 @@ package dev.slicerelay.security;
 import dev.slicerelay.capture.OfficeTracking;
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlLog;
+import dev.slicerelay.control.OfficeClaim;
 import dev.slicerelay.control.OfficeIdentity;
 import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ConfigurationException;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -57,13 +57,8 @@ public final class TokenStore {
             boolean suspended,
             boolean paused) {}
 
-    private record ListedToken(
-            TokenInfo info,
-            String key,
-            String hash,
-            @Nullable String officeIdentity,
-            @Nullable String identity,
-            boolean hasDeclaredSuspension) {
+    /** {@code branch} is equal for the tokens that are known to belong to one branch. */
+    private record ListedToken(TokenInfo info, String key, String hash, String branch, boolean hasDeclaredSuspension) {
         boolean isBlocked() {
             return info.suspended() || info.paused();
         }
@@ -147,24 +142,37 @@ public final class TokenStore {
         });
     }
 
-    /** Declares that the suspended and paused tokens of {@code officeId} belong to the row that has the id, and returns their number. */
+    /**
+     * Declares that the row of {@code officeId} is the latest branch with suspended or paused tokens, and returns their number. It changes
+     * nothing if the office has an active token, so it can be repeated.
+     */
     public int reinstateOfficeTokens(String officeId) throws SQLException {
-        return reinstateTokens(officeId);
+        return reinstateTokens(officeId, tokens -> selectLatestBranch(tokens, true));
     }
 
-    /** As {@link #reinstateOfficeTokens}, for each office that has no other token. One that has may be another branch. */
+    /** As {@link #reinstateOfficeTokens}, for each office. */
     public int reinstateAllTokens() throws SQLException {
-        return reinstateTokens(null);
+        return reinstateTokens(null, tokens -> selectLatestBranch(tokens, false));
+    }
+
+    /** Declares that the token with {@link TokenInfo#id} belongs to the row of its office, and returns the number of reinstated tokens. */
+    public int reinstateToken(long id) throws SQLException {
+        return reinstateTokens(
+                null,
+                tokens ->
+                        tokens.stream().filter(token -> token.info().id() == id).toList());
     }
 
     /** Declares that the paused tokens of {@code officeId} belong to a closed branch, so that they empty it, and returns their number. */
     public int suspendOfficeTokens(String officeId) throws SQLException {
-        return security.runLocked(log -> appendBindings(
-                log,
-                readTokens(log, officeId).stream()
-                        .filter(token -> token.info().paused())
-                        .toList(),
-                true));
+        return security.runLocked(log -> {
+            List<ControlEntry> bindings = readTokens(log, officeId).stream()
+                    .filter(token -> token.info().paused())
+                    .map(token -> createBinding(token, new OfficeClaim(token.branch(), null), true))
+                    .toList();
+            log.appendEntries(bindings);
+            return bindings.size();
+        });
     }
 
     /** Makes relays replace the secrets of an office's tokens when it is next connected, and returns their number. */
@@ -197,61 +205,64 @@ public final class TokenStore {
         });
     }
 
-    private int reinstateTokens(@Nullable String officeId) throws SQLException {
+    /** {@code selector} receives the tokens of one office, in the order of their creation. */
+    private int reinstateTokens(@Nullable String officeId, UnaryOperator<List<ListedToken>> selector)
+            throws SQLException {
         OfficeTracking.tryTrackPresent(source);
         return security.runLocked(log -> {
-            List<ListedToken> tokens = readTokens(log, officeId);
+            List<ListedToken> selected = readTokens(log, officeId).stream()
+                    .collect(Collectors.groupingBy(token -> token.info().officeId()))
+                    .values()
+                    .stream()
+                    .flatMap(tokens -> selector.apply(tokens).stream())
+                    .toList();
             if (log.isFormat6()) {
                 return Sql.executeUpdate(
                         log.getConnection(),
                         Sql.getResource(TokenStore.class, "format-6-reinstate-tokens.sql"),
-                        (Object) tokens.stream()
+                        (Object) selected.stream()
                                 .filter(token ->
                                         officeId != null || token.info().officeExists())
-                                .map(token -> token.info().officeId())
-                                .toArray(String[]::new));
+                                .map(token -> token.info().id())
+                                .toArray(Long[]::new));
             }
-            return appendBindings(
-                    log,
-                    tokens.stream()
-                            .collect(Collectors.groupingBy(token -> token.info().officeId()))
-                            .values()
-                            .stream()
-                            .flatMap(officeTokens -> selectReinstatedTokens(officeTokens, officeId != null).stream())
-                            .toList(),
-                    false);
+            Map<String, OfficeClaim.Office> offices = OfficeClaim.readOffices(
+                    log, selected.stream().map(token -> token.info().officeId()).toList());
+            List<ControlEntry> bindings = selected.stream()
+                    .filter(token -> token.isBlocked() && token.info().officeExists())
+                    .map(token ->
+                            createBinding(token, getClaim(offices, token.info().officeId()), false))
+                    .toList();
+            log.appendClaims(bindings);
+            return bindings.size();
         });
     }
 
     /**
-     * Returns the blocked tokens of the latest branch among one office's {@code tokens}, which are in the order of their creation. Only a
-     * command that {@code namesOffice} undoes a {@code token suspend}, and only if no other token remains.
+     * Returns the tokens of the latest branch among one office's {@code tokens}. Beside an active token a blocked one may be an earlier
+     * branch's, so the result has only the active ones, which format 6 confirms. Only a command that {@code namesOffice} undoes a {@code token
+     * suspend}, and only if no other token remains.
      */
-    private static List<ListedToken> selectReinstatedTokens(List<ListedToken> tokens, boolean namesOffice) {
-        if (!namesOffice && !tokens.stream().allMatch(ListedToken::isBlocked)) {
-            return List.of();
+    private static List<ListedToken> selectLatestBranch(List<ListedToken> tokens, boolean namesOffice) {
+        if (!tokens.stream().allMatch(ListedToken::isBlocked)) {
+            return tokens.stream().filter(token -> !token.isBlocked()).toList();
         }
         boolean undoesSuspension = namesOffice && tokens.stream().allMatch(ListedToken::hasDeclaredSuspension);
         List<ListedToken> candidates = tokens.stream()
-                .filter(token -> token.isBlocked() && token.info().officeExists())
                 .filter(token -> undoesSuspension || !token.hasDeclaredSuspension())
                 .toList();
         return candidates.stream()
-                .filter(token ->
-                        Objects.equals(token.identity(), candidates.getLast().identity()))
+                .filter(token -> token.branch().equals(candidates.getLast().branch()))
                 .toList();
     }
 
-    private static int appendBindings(ControlLog log, List<ListedToken> tokens, boolean suspended) throws SQLException {
-        log.appendEntries(tokens.stream()
-                .map(token -> ControlEntry.create(
-                        StoredToken.Binding.formatKey(token.key()),
-                        ControlEntry.BINDING,
-                        ControlEntry.NEXT_VERSION,
-                        token.info().officeId(),
-                        new StoredToken.Binding(Objects.requireNonNull(token.officeIdentity()), suspended)))
-                .toList());
-        return tokens.size();
+    private static ControlEntry createBinding(ListedToken token, OfficeClaim claim, boolean suspended) {
+        return ControlEntry.create(
+                StoredToken.Binding.formatKey(token.key()),
+                ControlEntry.BINDING,
+                ControlEntry.NEXT_VERSION,
+                token.info().officeId(),
+                new StoredToken.Binding(claim.identity(), claim.rowDigest(), suspended));
     }
 
     private static List<ListedToken> readTokens(ControlLog log, @Nullable String officeId) throws SQLException {
@@ -273,8 +284,7 @@ public final class TokenStore {
                         row.getString(9),
                         row.getString(10),
                         row.getString(11),
-                        row.getString(12),
-                        row.getBoolean(13)),
+                        row.getBoolean(12)),
                 SecurityStore.readSettings(log).getFingerprint(),
                 TimeUnit.MICROSECONDS.convert(OfficeIdentity.CLOSING_DELAY),
                 officeId);
@@ -313,10 +323,7 @@ public final class TokenStore {
         List<Token> tokens = new ArrayList<>();
         try (Connection connection = source.getConnection()) {
             ControlLog log = ControlLog.open(connection);
-            Map<String, OfficeIdentity> offices =
-                    log.readEntries(ControlEntry.OFFICE, officeIds.size() == 1 ? officeIds.getFirst() : null).stream()
-                            .collect(Collectors.toMap(
-                                    ControlEntry::officeId, entry -> entry.parseValue(OfficeIdentity.class)));
+            Map<String, OfficeClaim.Office> offices = OfficeClaim.readOffices(log, officeIds);
             log.runLocked(() -> {
                 SecuritySettings settings = SecurityStore.readSettings(log);
                 String fingerprint = settings.getFingerprint();
@@ -325,25 +332,36 @@ public final class TokenStore {
                 for (String officeId : officeIds) {
                     Token token =
                             new Token(officeId, settings.installationId(), SecurityStore.generateSecret(), fingerprint);
-                    String identity = log.isFormat6() ? null : getIdentity(offices.get(officeId), officeId);
+                    OfficeClaim claim = log.isFormat6() ? new OfficeClaim(null, null) : getClaim(offices, officeId);
                     String hash = Token.computeDigest(token.getSecretBytes());
                     tokens.add(token);
-                    entries.add(new StoredToken(nowMicros, identity, 0, hash, fingerprint, null, null, null, null)
+                    entries.add(new StoredToken(
+                                    nowMicros,
+                                    claim.identity(),
+                                    claim.rowDigest(),
+                                    0,
+                                    hash,
+                                    fingerprint,
+                                    null,
+                                    null,
+                                    null,
+                                    null)
                             .toEntry(generateKey(), officeId));
                 }
-                log.appendEntries(entries);
+                log.appendClaims(entries);
                 return true;
             });
         }
         return tokens;
     }
 
-    private static String getIdentity(@Nullable OfficeIdentity office, String officeId) {
+    private static OfficeClaim getClaim(Map<String, OfficeClaim.Office> offices, String officeId) {
+        OfficeClaim.Office office = offices.get(officeId);
         if (office == null || !office.hasRow()) {
             throw new ConfigurationException(
                     "the row of office '" + officeId + "' was inserted while this command ran; repeat the command");
         }
-        return office.identity();
+        return office.claim();
     }
 
     /** Compares in the key's type, so that {@code 007} finds office 7. */

@@ -5,7 +5,7 @@ WITH token AS (
     SELECT id, office_id, blocked_horizon FROM slicerelay.credential c, (
         SELECT CASE WHEN NOT EXISTS (TABLE slicerelay.extensible_horizon) THEN coalesce(max(number), 0) END FROM slicerelay.horizon
     ) latest(blocked_horizon)
-    WHERE office_id = ANY (?::text[]) AND CASE WHEN slicerelay.is_suspended(office_exists, absent_since)
+    WHERE id = ANY (?::bigint[]) AND CASE WHEN slicerelay.is_suspended(office_exists, absent_since)
         THEN blocked_horizon IS NULL OR NOT EXISTS (
             SELECT FROM slicerelay.credential WHERE office_id = c.office_id AND NOT slicerelay.is_suspended(office_exists, absent_since))
         ELSE blocked_horizon IS NOT NULL END

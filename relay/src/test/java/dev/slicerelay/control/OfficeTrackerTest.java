@@ -8,6 +8,7 @@ import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.security.CredentialWarnings;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;
@@ -225,8 +226,27 @@ class OfficeTrackerTest {
         assertThat(tokens.reinstateAllTokens()).isOne();
 
         assertThat(runSteps()).isEqualTo("2 paused, 3 suspended");
-        assertThat(tokens.reinstateOfficeTokens("2")).isOne();
+        assertThat(tokens.reinstateOfficeTokens("2")).isZero();
+        try (Connection connection = source.getConnection()) {
+            assertThat(CredentialWarnings.readWarnings(connection))
+                    .singleElement()
+                    .matches(warning -> warning.text().contains("'slicerelay token reinstate --id 2'"));
+        }
+        assertThat(tokens.reinstateToken(2)).isOne();
         assertThat(runSteps()).isEqualTo("3 suspended");
+    }
+
+    @Test
+    void repeatedReinstatementLeavesEarlierBranchPaused() throws SQLException {
+        createTokens("branch");
+        runSteps(DELETE_YORK + INSERT_HULL);
+        tokens.createToken(Installation.readDefinition(source).getOfficesTable(), "1");
+        assertThat(runSteps(DELETE_YORK + INSERT + "(1, 'Hull', 2)")).isEqualTo("1 paused, 1 paused");
+
+        assertThat(tokens.reinstateOfficeTokens("1")).isOne();
+        assertThat(tokens.reinstateOfficeTokens("1")).isZero();
+
+        assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::paused).containsExactly(true, false, false, false);
     }
 
     @Test

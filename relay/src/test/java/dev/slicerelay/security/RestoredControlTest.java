@@ -157,10 +157,78 @@ class RestoredControlTest {
     }
 
     @Test
-    void lostTokenOutlastsLostRenameAndRewrite() throws SQLException {
-        createBackup();
+    void lostTokenOutlastsEarlierRenameAndLostRewrite() throws SQLException {
         commitAndTrack("UPDATE branch SET city = 'York North' WHERE id = 1");
+        createBackup();
         commitAndTrack("ALTER TABLE branch ALTER size TYPE bigint");
+        Token token = createToken("1");
+        commitAndTrack("UPDATE branch SET size = 4 WHERE id = 1");
+        runRelay("informed");
+
+        restoreBackup();
+
+        assertThat(listScopes("informed", token)).containsExactly("SLICE");
+        commitAndTrack("UPDATE branch SET size = 5 WHERE id = 1");
+        assertThat(listScopes("new", token)).containsExactly("SLICE");
+    }
+
+    @Test
+    void restoreThatUndoesUpdatePausesOnlyTheTokensCreatedAfterIt() throws SQLException {
+        Token earlier = createToken("1");
+        createBackup();
+        database.execute("UPDATE branch SET city = 'Oslo' WHERE id = 1");
+        Token later = createToken("1");
+        assertThat(listScopes("informed", earlier, later)).containsExactly("SLICE", "SLICE");
+
+        restoreBackup();
+
+        for (String relay : List.of("informed", "new")) {
+            assertThat(listScopes(relay, earlier, later)).as(relay).containsExactly("SLICE", "PAUSED");
+        }
+        assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::paused).containsExactly(false, true);
+    }
+
+    @Test
+    void restoreThatUndoesReturnOfIdPausesTheNewToken() throws SQLException {
+        createToken("1");
+        commitAndTrack("UPDATE branch SET city = 'Oslo' WHERE id = 1");
+        createBackup();
+        database.execute("UPDATE branch SET city = 'York' WHERE id = 1");
+        Token token = createToken("1");
+        runRelay("informed");
+
+        restoreBackup();
+
+        assertThat(listScopes("informed", token)).containsExactly("PAUSED");
+    }
+
+    @Test
+    void reinstatementAfterLostUpdateDoesNotOutlastNextRestore() throws SQLException {
+        createBackup();
+        database.execute("UPDATE branch SET city = 'Oslo' WHERE id = 1");
+        Token token = createToken("1");
+        runRelay("informed");
+        restoreBackup();
+        runRelay("informed");
+        database.execute("UPDATE branch SET city = 'Oslo' WHERE id = 1");
+        assertThat(tokens.reinstateOfficeTokens("1")).isOne();
+        assertThat(listScopes("informed", token)).containsExactly("SLICE");
+
+        restoreBackup();
+
+        assertThat(listScopes("informed", token)).containsExactly("PAUSED");
+    }
+
+    @Test
+    void lostTokenOutlastsLostUpdateUnderIdentityColumn() throws SQLException {
+        database.execute("ALTER TABLE branch ALTER city SET NOT NULL");
+        new Installer(source)
+                .install(
+                        RulesFile.parse(
+                                "{offices: {table: branch, identity_column: city}, rules: [{table: branch, all_offices: true}]}"));
+        OfficeTracking.trackPresent(source);
+        createBackup();
+        database.execute("UPDATE branch SET size = 4");
         Token token = createToken("1");
         runRelay("informed");
 
@@ -257,7 +325,9 @@ class RestoredControlTest {
                     plane.readChanges(ControlPlane.Cursor.NONE).cursor();
             createToken("2");
             ControlPlane.Changes changes = plane.readChanges(cursor);
-            assertThat(changes.entries()).map(ControlEntry::officeId).containsExactly("2");
+            assertThat(changes.entries())
+                    .map(entry -> entry.kind() + " " + entry.officeId())
+                    .containsExactlyInAnyOrder("token 2", "confirmation 2");
 
             restoreBackup();
             createToken("1");

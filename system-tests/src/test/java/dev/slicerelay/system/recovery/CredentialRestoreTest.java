@@ -290,6 +290,38 @@ class CredentialRestoreTest {
     }
 
     @Test
+    void tokenOfNewBranchWaitsIfRestoreUndoesTheUpdateThatGaveItTheId() {
+        source.execute("ALTER TABLE branch ADD city text; UPDATE branch SET city = 'City ' || id");
+        cluster.startRelay();
+        OfficeProcess other = cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        source.execute("INSERT INTO branch VALUES (9, 'Leeds'); UPDATE customer SET branch_id = 9 WHERE name = 'Ada'");
+        fixture.awaitExactSlices();
+        allowRestoreWarnings();
+        createBackup();
+        source.execute("""
+                BEGIN; UPDATE branch SET city = 'Hull' WHERE id = 9;
+                UPDATE customer SET branch_id = CASE name WHEN 'Ben' THEN 9 ELSE 1 END WHERE name IN ('Ada', 'Ben'); COMMIT""");
+        OfficeProcess hull = cluster.startOffice("9", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        restoreBackup();
+        awaitReturnedEntries();
+
+        runCommand("accept-history");
+        cluster.waitForOffices(List.of(other));
+
+        assertThat(cluster.runHelperCommand("wait", "--office", "9", "--timeout", "2s")
+                        .exitStatus())
+                .isOne();
+        assertThat(listCustomerNames(hull)).containsExactly("Ben");
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("token reinstate --office 9");
+        source.execute(
+                "UPDATE branch SET city = 'Hull' WHERE id = 9; UPDATE customer SET branch_id = 1 WHERE name = 'Ada'");
+        runCommand("token", "reinstate", "--office", "9");
+        fixture.awaitExactSlices();
+    }
+
+    @Test
     void lostTokenServesOnlyItsOwnBranch() throws IOException {
         source.execute("ALTER TABLE branch ADD city text; INSERT INTO branch VALUES (9, 'Lyon')");
         RelayProcess relay = cluster.startRelay();
