@@ -90,6 +90,14 @@ In key order an integer key is the rowid, and a full-text index with `content='p
 | Convert a table only at its first scattered gain | That gain costs as much as before, and most gainers of a move are new to it. |
 | **Keep key order if an object names the table and a rowid, and return to it when such a full-text index appears** | Chosen. The return is a rebuild through SQL, under the write lock. Queries that name `rowid` cannot be seen, so the changelog tells their authors. |
 
+Objects were first recognized by their text. The usual triggers of an index name the *index's* rowid, so they kept the table in key order, or kept it
+from returning to it. SQLite now resolves the names in an empty database (`RowidReaders`). A view or trigger that reads the rowid restores key order too.
+That changes every rowid, so it is skipped if a trigger may have stored one, and an index that is filled by key gets a `content_rowid` instead.
+
+The seconds between the creation of such an object and its repair have no fix within arrival order. SQLite has no trigger on DDL, so no code of the office
+runs in the application's transaction, and a hidden rowid cannot be aliased or made an error. Key order for all integer keys would close them, and double
+the pages that a move writes.
+
 ## Existing files
 
 A conversion is a page edit beside other writers: it frees the old b-trees, and builds new ones from their rows. For 2 million products it took 2.3 s,

@@ -246,7 +246,7 @@ final class DatabaseWriter implements AutoCloseable {
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
         }
-        tableOrders.restoreKeyOrders(local.schema());
+        tableOrders.repairRowids(local.schema());
         if (!schema.equals(storedSchema)) {
             executor.invalidateBinding();
             executor.setScatteredTables(

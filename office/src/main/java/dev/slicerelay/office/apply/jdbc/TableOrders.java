@@ -6,13 +6,13 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
-import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.merge.PageMerger;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sqlite.PageAccess;
+import dev.slicerelay.office.apply.sqlite.RowidRepair;
 import dev.slicerelay.office.apply.sqlite.TableOrder;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
@@ -86,7 +86,7 @@ final class TableOrders {
      */
     void reviseOrders(Schema schema, long rowCount, boolean isAudited) {
         try {
-            restoreKeyOrders(schema);
+            repairRowids(schema);
             if (allowsMerges && rowCount >= minRowCount && !isAudited && System.nanoTime() - nextCheckNanos >= 0) {
                 long intervalNanos = CHECK_INTERVAL.toNanos();
                 nextCheckNanos = System.nanoTime()
@@ -144,45 +144,44 @@ final class TableOrders {
         }
     }
 
-    /** Commits a rebuild of each table that {@link TableOrder#needsKeyOrder}. */
-    void restoreKeyOrders(Schema schema) throws SQLException {
+    /** Commits each {@link RowidRepair} that a change of the catalog has made necessary. */
+    void repairRowids(Schema schema) throws SQLException {
         if (dialect.getTransactions().hasConcurrentWriters()) {
             return;
         }
         long version = dialect.readCatalogVersion();
-        if (version != checkedCatalogVersion && order.hasFullTextIndexes()) {
+        if (version != checkedCatalogVersion && RowidRepair.mayBeNeeded(dialect)) {
             LocalCatalog catalog = dialect.readCatalog();
             for (Table table : schema.tables()) {
-                if (needsKeyOrder(table, catalog)) {
-                    guard.accept(() -> restoreKeyOrder(table));
+                if (new RowidRepair(dialect, table).planRepair(catalog).isPresent()) {
+                    guard.accept(() -> repairRowids(table));
                 }
             }
         }
         checkedCatalogVersion = version;
     }
 
-    private boolean needsKeyOrder(Table table, LocalCatalog catalog) throws SQLException {
-        LocalTable local = catalog.findTable(dialect.getTableName(table));
-        return local != null && order.needsKeyOrder(table, local);
-    }
-
-    private void restoreKeyOrder(Table table) throws SQLException {
+    private void repairRowids(Table table) throws SQLException {
         try {
             dialect.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, false);
             pollWrites.run();
-            if (needsKeyOrder(table, dialect.readCatalog())) {
-                order.restoreKeyOrder(table);
+            Optional<RowidRepair.Plan> plan = new RowidRepair(dialect, table).planRepair(dialect.readCatalog());
+            if (plan.isPresent()) {
+                plan.get().action().run();
                 dialect.getTransactions().commitTransaction();
                 dialect.getWriteMonitor().recordSchemaCommit();
                 pollWrites.run();
-                LOG.info("Rebuilt table {} with its key as the rowid, for a full-text index", table.getDisplayName());
+                LOG.info(
+                        "A local object uses the rowid of table {}: {}",
+                        table.getDisplayName(),
+                        plan.get().outcome());
             }
         } catch (SQLException e) {
             if (dialect.classifyError(e) == Dialect.ErrorClass.TRANSIENT) {
                 throw e;
             }
             LOG.warn(
-                    "A full-text index reads table {} by rowid, which is not its key and cannot be changed: {}. Give the index a content_rowid.",
+                    "A local object reads table {} by rowid, which is not its key and cannot be changed: {}. Make it use the key.",
                     table.getDisplayName(),
                     dialect.describeError(e));
         } finally {

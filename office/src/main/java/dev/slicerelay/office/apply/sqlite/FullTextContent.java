@@ -87,6 +87,39 @@ final class FullTextContent {
         }
     }
 
+    /** Returns the indexes whose {@code content} is a view that is among {@code viewNames}, or that reads one of them. */
+    List<String> listIndexesOfViews(List<String> viewNames) throws SQLException {
+        List<String> sources = new ArrayList<>(viewNames);
+        for (String view : viewNames) {
+            sources.addAll(listViews(new TableName("", view)));
+        }
+        List<String> names = new ArrayList<>();
+        for (Map.Entry<String, String> index : readIndexes()) {
+            Matcher content = CONTENT_OPTION.matcher(index.getValue());
+            if (content.find()
+                    && sources.stream()
+                            .anyMatch(view -> isSameName(SqliteTableDefinition.unquoteName(content.group(1)), view))) {
+                names.add(index.getKey());
+            }
+        }
+        return names;
+    }
+
+    /** Makes the FTS5 index with {@code definition}, which has a {@code content} table, identify its rows by {@code column}. */
+    void setContentRowid(String index, String definition, String column) throws SQLException {
+        Matcher rowid = ROWID_OPTION.matcher(definition);
+        boolean hasOption = rowid.find();
+        int start = hasOption ? rowid.start(1) : definition.lastIndexOf(')');
+        String edited = definition.substring(0, start)
+                + (hasOption ? "" : ", content_rowid=")
+                + SqlText.quoteName(column)
+                + definition.substring(hasOption ? rowid.end(1) : start);
+        new SqliteSchemaStatements(dialect)
+                .editSchema(() -> session.executeUpdate(
+                        "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?", edited, index));
+        session.executeSql(formatRebuild(index));
+    }
+
     /** Returns the indexes whose {@code content} is {@code table}, and that identify its rows by their rowids. */
     List<String> listIndexesByRowid(TableName table) throws SQLException {
         List<String> names = new ArrayList<>();

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * Decides whether SQLite stores a table that the office has created in <em>key order</em> or in <em>arrival order</em>
@@ -36,7 +35,7 @@ import java.util.regex.Pattern;
  */
 public final class TableOrder {
     /** Unlike INTEGER, it does not make a key the rowid. A migration that must keep rowids uses INT. */
-    private static final String SEPARATE_KEY_TYPE = "BIGINT";
+    static final String SEPARATE_KEY_TYPE = "BIGINT";
 
     /** Finds the index of the primary key of a table with a hidden rowid. */
     private static final String SELECT_KEY_INDEX =
@@ -48,12 +47,6 @@ public final class TableOrder {
     private static final int SAMPLED_CHUNK_INTERVAL = 8;
     private static final int SAMPLED_WINDOW_COUNT = 8;
     private static final int SAMPLED_WINDOW_ROW_COUNT = 2048;
-    private static final Pattern ROWID_NAME =
-            Pattern.compile("(?i)(?<!\\w|without\\s)(rowid|_rowid_|oid|docid)(?!\\w)");
-
-    private static final Pattern TABLE_OR_INDEX = Pattern.compile("(?i)^CREATE\\s+(TABLE|(UNIQUE\\s+)?INDEX)\\s");
-    private static final Pattern TRIGGER_HEADER = Pattern.compile("(?is)^CREATE\\s+TRIGGER\\s.*?\\sON\\s+\\S+");
-    private static final Pattern TRIGGER_ROWID = Pattern.compile("(?i)\\b(new|old)\\W+(rowid|_rowid_|oid)\\b");
 
     private final Dialect dialect;
     private final SqlSession session;
@@ -112,7 +105,7 @@ public final class TableOrder {
                 && SqliteValueCodec.getDeclaredType(key.getFirst()).equals("INTEGER");
     }
 
-    private static String getKeyName(Table table) {
+    static String getKeyName(Table table) {
         return table.columns().get(table.keyColumns().getFirst()).name();
     }
 
@@ -168,15 +161,10 @@ public final class TableOrder {
     }
 
     private boolean allowsArrivalOrder(Table table, String statement) throws SQLException {
-        TableName name = dialect.getTableName(table);
         return new SqliteTableDefinition(formatArrivalOrder(table, statement))
                         .findRowidName()
                         .isPresent()
-                && (!hasRowidKey(table)
-                        || (listRowidUsers(name).isEmpty()
-                                && new FullTextContent(dialect)
-                                        .listIndexesByRowid(name)
-                                        .isEmpty()));
+                && !(hasRowidKey(table) && new RowidRepair(dialect, table).hasRowidUsers());
     }
 
     /** Returns the CREATE TABLE {@code statement} of {@code table} in key order, edited for arrival order. */
@@ -187,65 +175,5 @@ public final class TableOrder {
             definition.setColumnType(getKeyName(table), SEPARATE_KEY_TYPE);
         }
         return definition.formatStatement(dialect.getTableName(table));
-    }
-
-    /** Returns the definitions of the objects that name both {@code table} and a rowid, which may be that of another table. */
-    private List<String> listRowidUsers(TableName table) throws SQLException {
-        return session
-                .queryList("SELECT sql FROM sqlite_schema WHERE sql NOTNULL", result -> result.getString(1))
-                .stream()
-                .filter(sql -> FullTextContent.mentionsName(sql, table.name())
-                        && ROWID_NAME.matcher(sql).find())
-                .toList();
-    }
-
-    /** Returns false if no table {@link #needsKeyOrder}. */
-    public boolean hasFullTextIndexes() throws SQLException {
-        return !new FullTextContent(dialect).readIndexes().isEmpty();
-    }
-
-    /**
-     * Returns whether the key of a table in arrival order must become its rowid, because a full-text index reads the table by rowid,
-     * and its triggers and queries may name the key instead. It must not if another object may have stored the present rowids.
-     */
-    public boolean needsKeyOrder(Table table, LocalTable local) throws SQLException {
-        if (!local.managed()
-                || !hasRowidKey(table)
-                || !local.getPrimaryKey().equals(List.of(getKeyName(table)))
-                || !local.getColumn(getKeyName(table)).type().equals(SEPARATE_KEY_TYPE)) {
-            return false;
-        }
-        List<String> indexes = new FullTextContent(dialect).listIndexesByRowid(local.name());
-        // SQLite would invent a key for a row that has none.
-        return !indexes.isEmpty()
-                && !session.hasRows("SELECT 1 FROM " + local.name().toSql() + " WHERE "
-                        + SqlText.quoteName(getKeyName(table)) + " IS NULL")
-                && listRowidUsers(local.name()).stream()
-                        .filter(sql -> mayReadRowid(sql, local.name()))
-                        .allMatch(sql -> indexes.stream().anyMatch(index -> FullTextContent.mentionsName(sql, index)));
-    }
-
-    /** A table or index reads no rowid. A trigger whose statements do not name its table can read that table's rowid only through NEW and OLD. */
-    private static boolean mayReadRowid(String definition, TableName table) {
-        if (TABLE_OR_INDEX.matcher(definition).find()) {
-            return false;
-        }
-        String body = TRIGGER_HEADER.matcher(definition).replaceFirst("");
-        return FullTextContent.mentionsName(body, table.name())
-                || TRIGGER_ROWID.matcher(body).find();
-    }
-
-    /** Rebuilds a table that {@link #needsKeyOrder} and its full-text indexes, in a transaction with foreign keys suspended. */
-    public void restoreKeyOrder(Table table) throws SQLException {
-        TableName name = dialect.getTableName(table);
-        SqliteSchemaStatements statements = new SqliteSchemaStatements(dialect);
-        SqliteTableDefinition definition = statements.readDefinition(name);
-        String rowid = definition.findRowidName().orElse("");
-        String key = getKeyName(table);
-        definition.setColumnType(key, "INTEGER");
-        statements.rebuildTable(name, definition, column -> SqlText.quoteName(column.equals(rowid) ? key : column));
-        for (String index : new FullTextContent(dialect).listIndexesByRowid(name)) {
-            session.executeSql(FullTextContent.formatRebuild(index));
-        }
     }
 }

@@ -105,6 +105,24 @@ class TableConversionTest {
     }
 
     @Test
+    void convertsATableWhoseFullTextIndexUsesItsKey() throws SQLException {
+        loadItems();
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING fts5(name, content=item, content_rowid=id)",
+                "INSERT INTO search (search) VALUES ('rebuild')",
+                "CREATE TRIGGER index_item AFTER UPDATE ON item BEGIN"
+                        + " INSERT INTO search (search, rowid, name) VALUES ('delete', old.id, old.name);"
+                        + " INSERT INTO search (rowid, name) VALUES (new.id, new.name); END",
+                "CREATE VIEW hit AS SELECT i.* FROM search s JOIN item i ON i.id = s.rowid");
+
+        convertTables();
+        office.executeSql("UPDATE item SET name = name WHERE rowid % 7 = 0");
+
+        assertThat(hasArrivalOrder()).isTrue();
+        office.executeSql("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
+    }
+
+    @Test
     void convertsATableBesideAProgramThatShipsTheWal() throws SQLException {
         loadItems();
         office.executeSql("CREATE TABLE _litestream_seq (id)");

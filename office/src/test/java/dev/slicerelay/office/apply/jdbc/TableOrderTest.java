@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
+import dev.slicerelay.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -29,6 +30,8 @@ class TableOrderTest {
     private static final String CREATE_SEARCH = "CREATE VIRTUAL TABLE search USING fts5(name, content='item')";
     private static final String CREATE_TRIGGER =
             "CREATE TRIGGER index_item AFTER INSERT ON item BEGIN INSERT INTO search (rowid, name) VALUES (new.id, new.name); END";
+    private static final String CREATE_WATCH =
+            "CREATE TRIGGER watch AFTER INSERT ON item BEGIN INSERT INTO seen VALUES (new.rowid); END";
 
     @Parameter
     long minMergedRowCount;
@@ -179,6 +182,19 @@ class TableOrderTest {
     }
 
     @Test
+    void fullTextIndexWithoutContentRowidIsRightAtOnce() throws SQLException {
+        loadItems();
+        office.executeSql(CREATE_SEARCH, "INSERT INTO search (rowid, name) SELECT id, name FROM item");
+
+        List<String> names = office.queryRows("SELECT name FROM search('name7')");
+
+        KnownIssue.expectFailure(
+                "A new full-text index returns other rows for some seconds",
+                "name27",
+                () -> assertThat(names).containsExactly("name7"));
+    }
+
+    @Test
     void fullTextIndexByKeyKeepsArrivalOrder() throws SQLException {
         loadItems();
         office.executeSql(
@@ -209,17 +225,88 @@ class TableOrderTest {
         assertThat(office.queryRows("SELECT rowid, name FROM search('name7')")).containsExactly("28|name7");
     }
 
-    @Test
-    void rowidsStayIfAnotherObjectMayHaveStoredThem() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW hit AS SELECT i.id FROM suggestion s JOIN item i ON i.rowid = s.rowid WHERE suggestion MATCH 'name7'",
+                "CREATE VIEW hit AS SELECT id FROM item WHERE _rowid_ IN (SELECT rowid FROM suggestion('name7'))"
+            })
+    void viewThatReadsRowidRestoresKeyOrder(String createView) throws SQLException {
         loadItems();
         office.executeSql(
-                "CREATE TABLE seen (number)",
-                "CREATE TRIGGER watch AFTER INSERT ON item BEGIN INSERT INTO seen VALUES (new.rowid); END",
-                CREATE_SEARCH);
+                "CREATE VIRTUAL TABLE suggestion USING fts5(name)",
+                "INSERT INTO suggestion (rowid, name) SELECT id, name FROM item",
+                createView);
 
         office.getDatabase().storeFreshness(Instant.now());
 
+        assertThat(office.queryRows("SELECT id FROM hit")).containsExactly("28");
+    }
+
+    @Test
+    void fullTextIndexOfViewFollowsKeyOrder() throws SQLException {
+        loadItems();
+        office.executeSql(
+                "CREATE VIEW numbered AS SELECT rowid AS number, name FROM item",
+                CREATE_SEARCH.replace("'item'", "'numbered', content_rowid='number'"),
+                CREATE_TRIGGER,
+                "INSERT INTO search (search) VALUES ('rebuild')");
+
+        office.setExpectedRowCount(1);
+        office.deliverChanges("+item|5|other");
+
+        assertThat(office.queryRows("SELECT rowid, name FROM search('name7 OR other')"))
+                .containsExactly("5|other", "28|name7");
+    }
+
+    @Test
+    void triggerThatReadsRowidGetsTheKeyFromItsFirstDelivery() throws SQLException {
+        loadItems();
+        office.executeSql("CREATE TABLE seen (number)", CREATE_WATCH);
+
+        office.setExpectedRowCount(1);
+        office.deliverChanges("+item|5|other");
+
+        assertThat(office.queryRows("SELECT number FROM seen")).containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO search (rowid, name) SELECT id, name FROM item",
+                "INSERT INTO search (search) VALUES ('rebuild');" + CREATE_TRIGGER
+            })
+    void indexByKeyGetsContentRowidIfAnotherObjectMayHaveStoredRowids(String fillIndex) throws SQLException {
+        loadItems();
+        storeRowids();
+        office.executeSql(fillIndex.split(";", 2));
+
+        office.getDatabase().storeFreshness(Instant.now());
+
+        assertThat(office.queryRows("SELECT rowid, name FROM search('name7')")).containsExactly("28|name7");
+        assertThat(office.queryRows("SELECT id FROM seen JOIN item ON item.rowid = number"))
+                .containsExactly("28");
+        office.executeSql("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
+    }
+
+    @Test
+    void rowidsStayIfAnotherObjectMayHaveStoredThem() throws SQLException {
+        loadItems();
+        storeRowids();
+        office.executeSql(
+                CREATE_TRIGGER.replace("new.id", "new.rowid"), "INSERT INTO search (search) VALUES ('rebuild')");
+
+        office.setExpectedRowCount(1);
+        office.deliverChanges("+item|5|other");
+
         assertThat(listArrivalOrderedTables()).containsExactly("item");
+        assertThat(office.queryRows("SELECT id FROM search('name7 OR other') s JOIN item ON item.rowid = s.rowid"))
+                .containsExactly("28", "5");
+    }
+
+    private void storeRowids() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE seen AS SELECT rowid AS number FROM item WHERE id = 28", CREATE_WATCH, CREATE_SEARCH);
     }
 
     @Test
