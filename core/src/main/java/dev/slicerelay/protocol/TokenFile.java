@@ -20,7 +20,7 @@ public final class TokenFile {
 
     private final Path path;
 
-    private Token token;
+    private volatile Token token;
     private @Nullable Token unstoredToken;
 
     /** Reads {@code path}, or throws {@link ConfigurationException}. */

@@ -11,10 +11,13 @@ import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
+import dev.slicerelay.office.outbox.OutboxSession;
+import dev.slicerelay.office.outbox.PollingThread;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.HttpProxy;
 import dev.slicerelay.protocol.RateLimiter;
 import dev.slicerelay.protocol.Token;
+import dev.slicerelay.protocol.WriteSigner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -166,6 +170,11 @@ public final class Office implements AutoCloseable {
                 comparisonExecutor;
                 session) {
             session.restoreProgress(new ProgressFile(spoolDirectory, credentials.getToken(), databaseTarget));
+            session.enableOutbox(new OutboxSession.Environment(
+                    MonotonicClock::getMonotonicMillis,
+                    () -> ThreadLocalRandom.current().nextLong(),
+                    () -> WriteSigner.forToken(credentials.getToken()),
+                    PollingThread::startPolling));
             new ConnectionLoop(relays, credentials, rateLimiter, session, stopSignal).run();
         }
     }

@@ -12,6 +12,7 @@ import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.RemovalRefusedException;
+import dev.slicerelay.office.outbox.OutboxSession;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Peer;
@@ -53,6 +54,7 @@ public final class OfficeSession implements AutoCloseable {
 
     private final long processId;
 
+    private OutboxSession outbox;
     private ConnectionState connection = new Disconnected();
     private long lastMessageMillis;
     private long nextReportMillis;
@@ -113,6 +115,7 @@ public final class OfficeSession implements AutoCloseable {
         receiver = new DeliveryReceiver(database, spool, environment);
         comparisons = new ComparisonManager(database, spool, environment.comparisonExecutor(), this::recordError);
         erasure = new ErasureScheduler(database);
+        outbox = new OutboxSession(database, OutboxSession.Environment.DISABLED);
         this.environment = environment;
         this.listener = listener;
         processId =
@@ -132,6 +135,11 @@ public final class OfficeSession implements AutoCloseable {
         } catch (OfficeDatabaseException _) {
             return true;
         }
+    }
+
+    /** Makes the session send the office's writes. It precedes the first connection. */
+    public void enableOutbox(OutboxSession.Environment outboxEnvironment) {
+        outbox = new OutboxSession(database, outboxEnvironment);
     }
 
     /** Sends Hello on a new connection. See {@link Message.Hello#relayId}. */
@@ -180,6 +188,7 @@ public final class OfficeSession implements AutoCloseable {
     public void onDisconnected() {
         connection = new Disconnected();
         unstoredToken = null;
+        outbox.onDisconnected();
         comparisons.interruptComparison();
         receiver.suspendTransfer();
     }
@@ -196,6 +205,9 @@ public final class OfficeSession implements AutoCloseable {
         }
         if (!(connection instanceof Welcomed welcomed)) {
             return retries.isInPass() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
+        }
+        if (!receiver.isReceiving()) {
+            outbox.settleIfDue();
         }
         if (nowMillis >= nextReportMillis) {
             sendStatusIfChanged();
@@ -299,6 +311,9 @@ public final class OfficeSession implements AutoCloseable {
                     runRetryStep();
                 }
             }
+            case Message.WriteResult result -> outbox.onResult(result);
+            case Message.SourceHistory history
+            when connection instanceof AwaitingWelcome -> outbox.onSourceHistory(history);
             case Message.ComparisonRequest request -> submitQuery(request);
             case Message.EndComparison end -> {
                 if (comparisons.isOpen(end.comparisonId())) {
@@ -323,6 +338,7 @@ public final class OfficeSession implements AutoCloseable {
         connection = new Welcomed(
                 link, schema, new ExceptionReporter(database, link, new ExceptionWindow(sendsFreshnessChecks)));
         sendStatusIfChanged();
+        outbox.onWelcome(welcome, link::send);
     }
 
     private void replaceSchema(Schema schema) {
@@ -363,6 +379,7 @@ public final class OfficeSession implements AutoCloseable {
         refreshReport();
         requireWelcomed().exceptions().sendChanges(report, getNowMillis());
         requireWelcomed().link().send(new Message.Ack(report));
+        outbox.onCommit();
     }
 
     private void announceCommit(Message.Commit commit, AppliedDelivery delivery) {

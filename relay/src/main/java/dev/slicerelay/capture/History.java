@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -35,6 +36,14 @@ public record History(
 
     static long getLineage(long epoch) {
         return epoch >> Integer.SIZE;
+    }
+
+    /** Returns the last position of each epoch, without its time. */
+    public List<Position> listEpochEnds() {
+        return lastHorizons.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(epoch -> new Position(epoch.getKey(), epoch.getValue(), 0))
+                .toList();
     }
 
     public boolean containsPosition(Position position) {

@@ -7,6 +7,7 @@ import dev.slicerelay.delivery.SessionState.Released;
 import dev.slicerelay.delivery.SessionState.Serving;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection;
 import dev.slicerelay.protocol.OfficeReport;
@@ -238,6 +239,9 @@ final class Session implements Link.Listener {
         }
         SessionSchema schema = SessionSchema.fromLedger(
                 ledger, hello.schemaHash(), hello.report().stubTableIds());
+        if (!inHistory && hello.peer().hasCapability(Capability.OFFICE_WRITES) && !position.equals(Position.NONE)) {
+            link.send(new Message.SourceHistory(confirmation.history().listEpochEnds()));
+        }
         link.send(new Message.Welcome(
                 schema.needsMigration() ? ledger.getSchema() : null,
                 confirmation.history().acceptedMicros(),

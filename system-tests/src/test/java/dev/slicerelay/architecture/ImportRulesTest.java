@@ -76,6 +76,7 @@ class ImportRulesTest {
                 "office.apply.strategy",
                 "office.apply.rows",
                 "office.apply.migration",
+                "office.apply.outbox",
                 "office.apply.merge",
                 "office.apply.jdbc");
     }

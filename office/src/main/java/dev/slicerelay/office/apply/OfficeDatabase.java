@@ -82,6 +82,19 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Stores that the rows include every commit before {@code time}, by this machine's clock. It ignores a locked database. */
     default void storeFreshness(Instant time) {}
 
+    /** Opens the outbox, which exists while the schema has a {@link dev.slicerelay.model.ReceiptTable}. Any thread may call it. */
+    default OutboxReader openOutbox() {
+        throw new OfficeDatabaseException("the office database has no outbox");
+    }
+
+    /** Copies the receipts into the outbox. Returns the number up to which the office no longer needs its receipts. */
+    default long settleWrites() {
+        return 0;
+    }
+
+    /** Makes the writes whose receipts came from outside the history with {@code epochEnds} pending, from the next position on. */
+    default void markLostWrites(List<Position> epochEnds) {}
+
     /** Erases the values of removed rows from a SQLite database's files, and closes its comparisons. It rewrites the file. */
     default void eraseRemovedValues() {}
 

@@ -8,6 +8,7 @@
  *   <li>{@code strategy}: selects how a delivery is written.
  *   <li>{@code rows}: writes changes, and parks, holds or retains those that cannot be written.
  *   <li>{@code migration}: makes the local tables match a schema.
+ *   <li>{@code outbox}: the tables and views of the office's own writes.
  *   <li>{@code merge}: writes a large delivery directly into SQLite's pages.
  *   <li>{@code jdbc}: transactions, reconnection and comparisons.
  * </ol>

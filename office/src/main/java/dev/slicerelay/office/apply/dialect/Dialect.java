@@ -52,6 +52,9 @@ public interface Dialect extends AutoCloseable {
 
     LocalValueSyntax getLocalValueSyntax();
 
+    /** Returns an object for one transaction. */
+    OutboxStatements createOutboxStatements();
+
     Transactions getTransactions();
 
     BulkMode getBulkMode();

@@ -114,6 +114,10 @@ final class DatabaseWriter implements AutoCloseable {
         return usable && merger.isConnectionUsable();
     }
 
+    OutboxTransactions getOutbox() {
+        return new OutboxTransactions(dialect, this::pollExternalWrites, this::runOrInvalidate);
+    }
+
     Position getPosition() {
         return state.position();
     }
@@ -245,6 +249,7 @@ final class DatabaseWriter implements AutoCloseable {
         checkStorage();
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
+            getOutbox().createTables(schema);
         }
         tableOrders.repairRowids(local.schema());
         if (!schema.equals(storedSchema)) {

@@ -8,8 +8,10 @@ import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.OutboxReader;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.outbox.SqlOutboxReader;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
@@ -248,6 +250,24 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                 current.reviseTableOrders(!comparisons.stream().allMatch(JdbcComparisonSnapshot::isClosed));
             }
             convertColumns(current);
+            return current;
+        });
+    }
+
+    @Override
+    public OutboxReader openOutbox() {
+        return SqlOutboxReader.openReader(backend);
+    }
+
+    @Override
+    public long settleWrites() {
+        return callWriter(current -> current.getOutbox().settleWrites());
+    }
+
+    @Override
+    public void markLostWrites(List<Position> epochEnds) {
+        callWriter(current -> {
+            current.getOutbox().markLostWrites(epochEnds);
             return current;
         });
     }

@@ -12,6 +12,7 @@ import dev.slicerelay.office.apply.migration.Migration;
 import dev.slicerelay.office.apply.migration.ReferenceChanges;
 import dev.slicerelay.office.apply.migration.TableRemovals;
 import dev.slicerelay.office.apply.migration.UpdatedKeys;
+import dev.slicerelay.office.apply.outbox.OutboxObjects;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.ChangeWriter;
 import dev.slicerelay.office.apply.rows.ExceptionMigration;
@@ -232,6 +233,8 @@ final class WorkExecutor {
         catalogVersion = dialect.readCatalogVersion();
         LocalState previous = work.previous();
         boolean sameSchema = work.schema().equals(storedSchema);
+        OutboxObjects outbox = new OutboxObjects(dialect, storedSchema, work.schema());
+        outbox.detachViews();
         int replicatedCount = storedSchema == null ? 0 : storedSchema.tables().size();
         TableRemovals removals =
                 new TableRemovals(dialect, previous.schema(), replicatedCount, work.schema(), !sameSchema);
@@ -252,6 +255,7 @@ final class WorkExecutor {
                             dropEmptiedTables(migrated.state(), work.schema()),
                             migrated.rowCountDelta(),
                             migrated.afterCommit());
+            outbox.updateObjects();
             return result;
         } finally {
             if (state.pending() != previous.pending()

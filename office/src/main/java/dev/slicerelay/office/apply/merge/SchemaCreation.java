@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -72,11 +70,12 @@ final class SchemaCreation {
         requireEmptyTables();
         for (SchemaRow object : createdObjects) {
             TreeLayout tree = trees.get(object.name());
-            if (tree == null) {
+            if (tree != null) {
+                catalog.setRootPage(tree, editor.createTree(tree.order()));
+            } else if (!List.of("view", "trigger").contains(object.type())) {
                 throw new MergeDeclinedException(
                         "the first delivery creates the " + object.type() + " " + object.name());
             }
-            catalog.setRootPage(tree, editor.createTree(tree.order()));
         }
         writeSchemaRows(editor, space);
         editor.incrementSchemaCookie();
@@ -97,6 +96,9 @@ final class SchemaCreation {
 
     private void writeSchemaRows(DatabaseEditor editor, SortSpace space) throws IOException {
         SchemaRow.writeRows(
-                createdObjects, name -> catalog.getRootPage(requireNonNull(trees.get(name))), editor, space);
+                createdObjects,
+                name -> trees.containsKey(name) ? catalog.getRootPage(trees.get(name)) : 0,
+                editor,
+                space);
     }
 }

@@ -5,6 +5,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.BulkMode;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
+import dev.slicerelay.office.apply.dialect.OutboxStatements;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.dialect.Transactions;
@@ -77,6 +78,11 @@ final class PostgresDialect implements Dialect {
     @Override
     public LocalValueSyntax getLocalValueSyntax() {
         return new PostgresLocalValueSyntax();
+    }
+
+    @Override
+    public OutboxStatements createOutboxStatements() {
+        return new PostgresOutboxStatements(this);
     }
 
     @Override

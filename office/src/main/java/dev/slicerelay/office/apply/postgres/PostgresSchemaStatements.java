@@ -56,11 +56,15 @@ final class PostgresSchemaStatements extends SchemaStatements {
      * it in the search path, and IF NOT EXISTS would create an empty duplicate there.
      */
     static void createStateObjects(SqlSession session, String resource) throws SQLException {
+        runInStateNamespace(session, () -> session.executeScript(resource));
+    }
+
+    static void runInStateNamespace(SqlSession session, SqlSession.SqlAction action) throws SQLException {
         String searchPath = session.queryList("SHOW search_path", result -> result.getString(1))
                 .getFirst();
         session.executeSql("SELECT set_config('search_path', relnamespace::regnamespace::text, true)"
                 + " FROM pg_class WHERE oid = '_slicerelay_state'::regclass");
-        session.executeScript(resource);
+        action.run();
         session.hasRows("SELECT set_config('search_path', ?, true)", searchPath);
     }
 

@@ -98,7 +98,12 @@ public final class SqlSession implements AutoCloseable {
 
     /** Executes the statements of a resource, which blank lines separate. */
     public void executeScript(String resource) throws SQLException {
-        for (String sql : SqlText.loadResource(resource).split(";\\R\\R", -1)) {
+        executeStatements(SqlText.loadResource(resource));
+    }
+
+    /** Executes the statements of {@code script}, which blank lines separate. */
+    public void executeStatements(String script) throws SQLException {
+        for (String sql : script.split(";\\R\\R", -1)) {
             executeSql(sql);
         }
     }

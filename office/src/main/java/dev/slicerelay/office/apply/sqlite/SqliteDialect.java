@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.dialect.AmountStorage;
 import dev.slicerelay.office.apply.dialect.BulkMode;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
+import dev.slicerelay.office.apply.dialect.OutboxStatements;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.dialect.Transactions;
@@ -78,6 +79,11 @@ final class SqliteDialect implements Dialect {
     @Override
     public LocalValueSyntax getLocalValueSyntax() {
         return new SqliteLocalValueSyntax();
+    }
+
+    @Override
+    public OutboxStatements createOutboxStatements() {
+        return new SqliteOutboxStatements(session);
     }
 
     @Override

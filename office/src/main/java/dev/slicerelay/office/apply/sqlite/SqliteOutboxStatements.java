@@ -1,0 +1,162 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.dialect.OutboxStatements;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+
+/** The outbox of a SQLite office. Its stored SQL must suit SQLite 3.25, because applications parse and run it. */
+final class SqliteOutboxStatements implements OutboxStatements {
+    private static final String VIEW_MARK = " AS /* maintained by slicerelay */ ";
+    private static final String IS_REFERENCE =
+            "CASE m.type WHEN 'object' THEN json_type(m.value, '$.from') = 'integer' AND json_extract(m.value, '$.from') BETWEEN 0 AND 999999 END";
+    private static final Map<String, String> PLACEHOLDERS = Map.of(
+            "sequence", "INTEGER PRIMARY KEY",
+            "random_id", "lower(hex(randomblob(16)))",
+            "now", "strftime('%Y-%m-%dT%H:%M:%f000Z', 'now')",
+            "extra_columns", "",
+            "create_view", "CREATE VIEW IF NOT EXISTS");
+
+    private final SqlSession session;
+
+    SqliteOutboxStatements(SqlSession session) {
+        this.session = session;
+    }
+
+    @Override
+    public TableName getStateName(String name) {
+        return new TableName("", name);
+    }
+
+    @Override
+    public boolean createTables() throws SQLException {
+        boolean isMissing = !session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = 'slicerelay_outbox_schema'")
+                || !session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = 'slicerelay_outbox_entry'");
+        if (isMissing) {
+            session.executeStatements(OutboxStatements.loadTemplate("tables", PLACEHOLDERS));
+        }
+        return isMissing;
+    }
+
+    @Override
+    public void createFixedViews() throws SQLException {
+        session.executeStatements(OutboxStatements.loadTemplate("views", PLACEHOLDERS));
+        session.executeStatements(OutboxStatements.loadTemplate("sqlite/objects", PLACEHOLDERS));
+    }
+
+    @Override
+    public List<TableName> listViews() throws SQLException {
+        return session.queryList(
+                "SELECT name FROM sqlite_schema WHERE type = 'view' AND instr(sql, ?) > 0",
+                result -> new TableName("", result.getString(1)),
+                VIEW_MARK);
+    }
+
+    @Override
+    public void putView(TableName view, List<String> columnNames, String query) throws SQLException {
+        String sql = "CREATE VIEW " + view.toSql() + " (" + SqlText.quoteNames(columnNames) + ")" + VIEW_MARK + query;
+        if (!session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = ? AND sql = ?", view.name(), sql)) {
+            session.executeSql("DROP VIEW IF EXISTS " + view.toSql());
+            session.executeSql(sql);
+            // SQLite checks a view only when it is used, and an invalid one would make every ALTER TABLE fail.
+            session.executeSql("SELECT 1 FROM " + view.toSql() + " LIMIT 0");
+        }
+    }
+
+    @Override
+    public void detachView(TableName view, TableName nextName, Map<String, String> nextColumnNames)
+            throws SQLException {
+        if (isRead(view)) {
+            List<String> names = session.queryList(
+                    "SELECT name FROM pragma_table_info(?)", result -> result.getString(1), view.name());
+            putView(view, names, "SELECT " + SqlText.joinEach(names, ", ", _ -> "NULL") + " WHERE 0");
+        } else {
+            session.executeSql("DROP VIEW " + view.toSql());
+        }
+    }
+
+    @Override
+    public void removeView(TableName view) throws SQLException {
+        detachView(view, view, Map.of());
+    }
+
+    /** SQLite records no dependencies, so any mention of the name counts. */
+    private boolean isRead(TableName view) throws SQLException {
+        return session.hasRows(
+                "SELECT 1 FROM sqlite_schema WHERE type IN ('view', 'trigger') AND name <> ?1 AND instr(lower(sql), lower(?1)) > 0",
+                view.name());
+    }
+
+    @Override
+    public void endSnapshot() throws SQLException {
+        SqliteSessions.rollbackSession(session);
+    }
+
+    @Override
+    public String formatVersionQuery() {
+        return "SELECT max(sequence) FROM slicerelay_outbox_entry";
+    }
+
+    @Override
+    public String formatLiteral(String text) {
+        return new SqliteLocalValueSyntax().quoteLiteral(text);
+    }
+
+    @Override
+    public String formatMembers(String section) {
+        return "json_each(o.operation, '$.' || " + section + ") m";
+    }
+
+    @Override
+    public String formatMemberValue() {
+        return "CASE WHEN " + IS_REFERENCE + " THEN "
+                + OutboxStatements.loadTemplate("sqlite/reference", Map.of()).strip() + " ELSE m.value END";
+    }
+
+    @Override
+    public String formatReference() {
+        return "CASE WHEN " + IS_REFERENCE + " THEN coalesce(json_extract(m.value, '$.write_id'), o.write_id)"
+                + " || ':' || json_extract(m.value, '$.from') || ':' || json_extract(m.value, '$.column') END";
+    }
+
+    @Override
+    public String formatConversion(Column column, LocalColumn local, String value) {
+        return SqliteValueConversions.formatConversion(column, value);
+    }
+
+    /** A sum of integers fails if it overflows. */
+    @Override
+    public String formatNumber(String value) {
+        return "CASE WHEN abs(CAST(%s AS REAL)) > 1e13 THEN CAST(%s AS REAL) ELSE CAST(%s AS NUMERIC) END"
+                .replace("%s", value);
+    }
+
+    @Override
+    public String formatSum(Column column, LocalColumn local, String storedValue, String number) {
+        return SqliteValueConversions.formatRounding(column, "(" + storedValue + " + " + number + ")");
+    }
+
+    @Override
+    public String formatComputedColumn(Column column, LocalColumn local, String storedValue) {
+        return hasOwnType(column, local)
+                ? "CAST(" + storedValue + " AS " + local.type() + ")"
+                : "+(" + storedValue + ")";
+    }
+
+    @Override
+    public String formatStoredColumn(Column column, LocalColumn local, String columnName) {
+        return hasOwnType(column, local) ? columnName : "+" + columnName;
+    }
+
+    /** Returns whether a cast to the column's type keeps every stored value. The other columns of a view have no affinity. */
+    private static boolean hasOwnType(Column column, LocalColumn local) {
+        return !local.type().isEmpty()
+                && SqliteAffinity.fromType(local.type())
+                        == SqliteAffinity.fromType(SqliteValueCodec.getDeclaredType(column));
+    }
+}

@@ -1,0 +1,246 @@
+package dev.slicerelay.office.outbox;
+
+import dev.slicerelay.io.Backoff;
+import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.OutboxReader;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Message.WriteBatch;
+import dev.slicerelay.protocol.Message.WriteResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the pending writes over one connection, in order. It has no thread or clock of its own: one thread calls {@link #poll} and
+ * {@link #close}, and any thread the other methods.
+ *
+ * <p>Only a receipt ends a write's pending state, so nothing here is durable. After any doubt the uploader starts a new stream at the
+ * first pending write, and the source skips those that it has decided. It remembers what it has sent by nonce and not by a cursor,
+ * because in PostgreSQL a write can commit after a later one.
+ */
+final class WriteUploader implements AutoCloseable {
+    /** The most writes that are sent and have no receipt yet. It bounds each scan of the outbox. */
+    static final int MAX_SENT_COUNT = 8192;
+
+    private static final Logger LOG = LoggerFactory.getLogger(WriteUploader.class);
+    private static final int MAX_BATCH_COUNT = 2048;
+    private static final int ACTIVE_POLL_MILLIS = 10;
+    private static final int IDLE_POLL_MILLIS = 40;
+    private static final long ACTIVE_MILLIS = 10_000;
+    private static final long SCAN_INTERVAL_MILLIS = 1_000;
+    private static final long ANSWER_TIMEOUT_MILLIS = 30_000;
+
+    /** The rate, in bytes a millisecond, that extends the timeout of a large batch. */
+    private static final long MIN_UPLOAD_RATE = 2;
+
+    private static final long RECEIPT_TIMEOUT_MILLIS = 10_000;
+    private static final long MAX_RECEIPT_TIMEOUT_MILLIS = 600_000;
+    private static final long MIN_RETRY_MILLIS = 100;
+    private static final long MAX_RETRY_MILLIS = 5_000;
+
+    /** The consecutive failures, about 30 s of retries, after which the office logs a warning. */
+    private static final int ROUTINE_FAILURE_COUNT = 11;
+
+    private static final long UNANSWERED = Long.MAX_VALUE;
+
+    private final Supplier<OutboxReader> readers;
+    private final Consumer<Message> link;
+    private final OutboxSession.Environment environment;
+    private final Queue<WriteResult> results = new ConcurrentLinkedQueue<>();
+    private final UploadWindow window = new UploadWindow();
+    private final Queue<OpenBatch> openBatches = new ArrayDeque<>();
+
+    /** When the relay answered each write of this stream that was pending at the last scan, by nonce. */
+    private final Map<Long, Long> answerMillis = new LinkedHashMap<>();
+
+    private volatile long settledNumber;
+    private final AtomicLong receiptCount = new AtomicLong();
+    private volatile String error = "";
+
+    private @Nullable OutboxReader reader;
+    private long streamId;
+    private long nextBatchIndex;
+    private long openBytes;
+    private long sentSettledNumber;
+    private long version;
+    private boolean hasUnsentWrites = true;
+    private long nextScanMillis = Long.MIN_VALUE;
+    private long resumeMillis = Long.MIN_VALUE;
+    private long activeUntilMillis = Long.MIN_VALUE;
+    private int failureCount;
+    private int receiptTimeoutCount;
+
+    private record OpenBatch(long index, List<Long> nonces, long weight, long sentMillis) {}
+
+    WriteUploader(Supplier<OutboxReader> readers, Consumer<Message> link, OutboxSession.Environment environment) {
+        this.readers = readers;
+        this.link = link;
+        this.environment = environment;
+        streamId = environment.streamIds().getAsLong();
+    }
+
+    void addResult(WriteResult result) {
+        results.add(result);
+    }
+
+    void setSettledNumber(long number) {
+        settledNumber = number;
+    }
+
+    /** Returns the number of sent writes whose receipts have arrived. */
+    long getReceiptCount() {
+        return receiptCount.get();
+    }
+
+    /** Returns why the last stream has failed, until a batch succeeds. */
+    String getError() {
+        return error;
+    }
+
+    /** Handles the relay's answers and sends what is due. Returns the milliseconds until the next call. */
+    int poll() {
+        long nowMillis = environment.monotonicMillis().getAsLong();
+        for (WriteResult result = results.poll(); result != null; result = results.poll()) {
+            handleResult(result, nowMillis);
+        }
+        OpenBatch oldest = openBatches.peek();
+        if (oldest != null && nowMillis - oldest.sentMillis() > ANSWER_TIMEOUT_MILLIS + openBytes / MIN_UPLOAD_RATE) {
+            failStream("the relay has not answered for " + (nowMillis - oldest.sentMillis()) / 1000 + " s", nowMillis);
+        }
+        try {
+            if (nowMillis >= resumeMillis && 2 * openBytes <= window.getLimitBytes()) {
+                sendDueWrites(nowMillis);
+            }
+        } catch (OfficeDatabaseException e) {
+            close();
+            failStream(String.valueOf(e.getMessage()), nowMillis);
+        }
+        return nowMillis < activeUntilMillis ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS;
+    }
+
+    private void handleResult(WriteResult result, long nowMillis) {
+        OpenBatch batch = openBatches.peek();
+        if (result.streamId() != streamId || batch == null) {
+            return;
+        } else if (!result.error().isEmpty()) {
+            failStream(result.error(), nowMillis);
+            return;
+        }
+        // An answer covers the earlier batches, whose own answers may come later.
+        for (; batch != null && batch.index() <= result.batchIndex(); batch = openBatches.peek()) {
+            openBatches.remove();
+            openBytes -= batch.weight();
+            window.recordAnswer(batch.weight(), nowMillis - batch.sentMillis());
+            batch.nonces().forEach(nonce -> answerMillis.replace(nonce, nowMillis));
+            if (!batch.nonces().isEmpty()) {
+                failureCount = 0;
+                error = "";
+            }
+        }
+    }
+
+    private void sendDueWrites(long nowMillis) {
+        OutboxReader outbox = reader == null ? readers.get() : reader;
+        reader = outbox;
+        long previousVersion = version;
+        version = outbox.readVersion();
+        List<OfficeWrite> writes = List.of();
+        if (version != previousVersion || hasUnsentWrites || nowMillis >= nextScanMillis) {
+            nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+            writes = readNextWrites(outbox, scanOutbox(outbox, nowMillis));
+        }
+        long number = settledNumber;
+        if (!writes.isEmpty() || number > sentSettledNumber) {
+            WriteBatch batch = environment.signers().get().signBatch(streamId, nextBatchIndex, writes, number);
+            List<Long> nonces = writes.stream().map(OfficeWrite::nonce).toList();
+            OpenBatch open = new OpenBatch(nextBatchIndex++, nonces, batch.computeWeight(), nowMillis);
+            openBatches.add(open);
+            openBytes += open.weight();
+            nonces.forEach(nonce -> answerMillis.put(nonce, UNANSWERED));
+            sentSettledNumber = number;
+            activeUntilMillis = nowMillis + ACTIVE_MILLIS;
+            link.accept(batch);
+        }
+    }
+
+    /** Forgets the sent writes that have their receipts, and returns the nonces of the next unsent ones. */
+    private List<Long> scanOutbox(OutboxReader outbox, long nowMillis) {
+        List<Long> pending = outbox.listPendingNonces(answerMillis.size() + MAX_BATCH_COUNT);
+        int sentCount = answerMillis.size();
+        if (answerMillis.keySet().retainAll(new HashSet<>(pending))) {
+            receiptCount.addAndGet(sentCount - answerMillis.size());
+            receiptTimeoutCount = 0;
+        }
+        long timeoutMillis =
+                Backoff.computeDelay(RECEIPT_TIMEOUT_MILLIS, MAX_RECEIPT_TIMEOUT_MILLIS, receiptTimeoutCount);
+        if (answerMillis.values().stream().findFirst().orElse(UNANSWERED) < nowMillis - timeoutMillis) {
+            // The source has lost the write in a failover, a copy of this database has settled its receipt, or
+            // deliveries are stopped.
+            receiptTimeoutCount++;
+            restartStream();
+        }
+        return pending.stream()
+                .filter(nonce -> !answerMillis.containsKey(nonce))
+                .toList();
+    }
+
+    private List<OfficeWrite> readNextWrites(OutboxReader outbox, List<Long> nonces) {
+        List<OfficeWrite> writes = new ArrayList<>();
+        int maxCount = Math.min(nonces.size(), MAX_SENT_COUNT - answerMillis.size());
+        long freeBytes = window.getLimitBytes() - openBytes;
+        for (long nonce : nonces.subList(0, maxCount)) {
+            OfficeWrite write = outbox.findWrite(nonce).orElse(null);
+            freeBytes -= write == null ? 0 : WriteBatch.computeWeight(write);
+            if (write == null || (freeBytes < 0 && !writes.isEmpty())) {
+                break;
+            }
+            writes.add(write);
+        }
+        hasUnsentWrites = !nonces.isEmpty() && (writes.size() < nonces.size() || nonces.size() >= MAX_BATCH_COUNT);
+        if (hasUnsentWrites && writes.isEmpty()) {
+            // Receipts arrive with deliveries, which are no more frequent than this.
+            resumeMillis = environment.monotonicMillis().getAsLong() + MIN_RETRY_MILLIS;
+        }
+        return writes;
+    }
+
+    private void failStream(String cause, long nowMillis) {
+        if (++failureCount == ROUTINE_FAILURE_COUNT) {
+            LOG.warn("Cannot send the office's writes, will retry: {}", cause);
+        } else if (!cause.equals(error)) {
+            LOG.info("Sending the office's writes again: {}", cause);
+        }
+        error = cause;
+        resumeMillis = nowMillis + Backoff.computeDelay(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS, failureCount);
+        restartStream();
+    }
+
+    private void restartStream() {
+        streamId = environment.streamIds().getAsLong();
+        nextBatchIndex = 0;
+        openBatches.clear();
+        openBytes = 0;
+        answerMillis.clear();
+        hasUnsentWrites = true;
+    }
+
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}
