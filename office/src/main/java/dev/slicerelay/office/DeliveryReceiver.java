@@ -228,6 +228,9 @@ final class DeliveryReceiver {
         if (isMigration) {
             return () -> queue.runInLockingTurn(isCancelled, delivery);
         }
+        if (database.expectsPageMerge(rowCount)) {
+            return () -> queue.runInMergeTurn(isCancelled, delivery);
+        }
         boolean mostlyDeletes = spool.getDeletedRowCount() > spool.getRowCount() / 2;
         return mostlyDeletes
                 ? () -> queue.runWithPriority(isCancelled, delivery)

@@ -71,7 +71,7 @@ public final class ConcurrentChanges {
     }
 
     private static BitSet listTreePages(PageStore version, int rootPageNumber) throws IOException {
-        return new TreeWalker(version, false).walkTree(rootPageNumber);
+        return new TreeWalker(version, false).walkTree(rootPageNumber).mergeSets();
     }
 
     private BitSet listDifferingPages(BitSet pages, BitSet otherPages) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Walks every b-tree of a database. That checks that a damaged page number cannot make a merge overwrite a page of another b-tree,
@@ -21,7 +22,7 @@ public final class DatabaseTrees {
     private final PageStore pages;
     private final TreeWalker walker;
     private final RecordReader schemaRow = new RecordReader();
-    private final Map<Integer, BitSet> largeTrees = new HashMap<>();
+    private final Map<Integer, TreeWalker.TreePages> largeTrees = new HashMap<>();
 
     /** Walks the b-trees. */
     DatabaseTrees(PageStore pages) throws IOException {
@@ -31,23 +32,35 @@ public final class DatabaseTrees {
         walkSchemaPage(page, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0);
     }
 
-    /** Returns the pages of each large b-tree by its root. */
+    /** Returns the leaves of each large b-tree by its root. */
     public static Map<Integer, BitSet> listLargeTrees(PageSource source) throws IOException {
-        return new DatabaseTrees(new PageStore(source)).largeTrees;
+        return new DatabaseTrees(new PageStore(source)).mapLargeTrees(TreeWalker.TreePages::leaves);
     }
 
-    /** Returns the pages of each large b-tree by its root. The caller must not modify them. */
-    Map<Integer, BitSet> getLargeTrees() {
-        return largeTrees;
+    /** Returns all pages of each large b-tree by its root. Its group then has the interior pages too. The caller must not modify them. */
+    Map<Integer, BitSet> completeLargeTrees() {
+        return mapLargeTrees(TreeWalker.TreePages::mergeSets);
     }
 
-    /** Returns the pages of each large b-tree, and as one more group all other used pages, such as overflow pages. */
+    private Map<Integer, BitSet> mapLargeTrees(Function<TreeWalker.TreePages, BitSet> mapper) {
+        Map<Integer, BitSet> result = new HashMap<>();
+        largeTrees.forEach((root, tree) -> result.put(root, mapper.apply(tree)));
+        return result;
+    }
+
+    /** Returns the leaves of each large b-tree, and as one more group all other used pages but their interior ones, such as overflow pages. */
     List<BitSet> listGroups() {
         BitSet otherPages = new BitSet();
         otherPages.set(1, pages.pageCount + 1);
         otherPages.andNot(pages.freePages);
-        largeTrees.values().forEach(otherPages::andNot);
-        List<BitSet> groups = new ArrayList<>(largeTrees.values());
+        List<BitSet> groups = new ArrayList<>();
+        for (TreeWalker.TreePages tree : largeTrees.values()) {
+            groups.add(tree.leaves());
+            otherPages.andNot(tree.leaves());
+            for (int pageNumber : tree.interiorPages()) {
+                otherPages.clear(pageNumber);
+            }
+        }
         groups.add(otherPages);
         return groups;
     }
@@ -66,8 +79,8 @@ public final class DatabaseTrees {
             // Views, triggers and virtual tables have no b-tree.
             if (schemaRow.isInteger(ROOT_PAGE_FIELD) && schemaRow.getInteger(ROOT_PAGE_FIELD) != 0) {
                 int root = Math.clamp(schemaRow.getInteger(ROOT_PAGE_FIELD), 0, Integer.MAX_VALUE);
-                BitSet treePages = walker.walkTree(root);
-                if (treePages.cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) {
+                TreeWalker.TreePages treePages = walker.walkTree(root);
+                if (treePages.leaves().cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) {
                     largeTrees.put(root, treePages);
                 }
             }

@@ -10,6 +10,10 @@ final class Encoding {
 
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    // The masks of a byte swap.
+    static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
+    static final long EVEN_SHORTS = 0x0000_FFFF_0000_FFFFL;
+
     private Encoding() {}
 
     static int readShort(byte[] bytes, int offset) {

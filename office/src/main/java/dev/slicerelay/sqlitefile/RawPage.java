@@ -50,6 +50,23 @@ final class RawPage {
         return index == cellCount ? headerOffset + TreePage.RIGHT_CHILD_OFFSET : getCellOffset(index);
     }
 
+    /** Sets the bit of each child, which is only checked to be within the database. */
+    void markChildren(long[] words) throws DatabaseFormatException {
+        byte[] bytes = image;
+        int pageCount = pages.pageCount;
+        for (int index = 0; index <= cellCount; index++) {
+            int offset = getChildOffset(index);
+            int child = bytes[offset] << 24
+                    | (bytes[offset + 1] & 255) << 16
+                    | (bytes[offset + 2] & 255) << 8
+                    | (bytes[offset + 3] & 255);
+            if (child < 2 || child > pageCount) {
+                pages.checkReference(child);
+            }
+            words[child >>> 6] |= 1L << child;
+        }
+    }
+
     int[] listChildren() throws DatabaseFormatException {
         int[] children = new int[cellCount + 1];
         for (int index = 0; index <= cellCount; index++) {

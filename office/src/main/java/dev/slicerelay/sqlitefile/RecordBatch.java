@@ -16,8 +16,6 @@ public final class RecordBatch {
     /** The values of a batch then stay in the first-level cache. */
     private static final int TARGET_VALUE_COUNT = 2048;
 
-    private static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
-    private static final long EVEN_SHORTS = 0x0000_FFFF_0000_FFFFL;
     private static final byte[] ZEROS = new byte[TARGET_VALUE_COUNT];
 
     // Both arrays are in row order. A byte string's value is its offset in sharedBytes.
@@ -287,8 +285,8 @@ public final class RecordBatch {
             if (type < SerialTypes.EMPTY_BLOB) {
                 // This is Long.reverseBytes, which the C1 compiler would call. Earlier fields overwrite the excess
                 // bytes.
-                value = (value & EVEN_BYTES) << Byte.SIZE | ((value >>> Byte.SIZE) & EVEN_BYTES);
-                value = (value & EVEN_SHORTS) << Short.SIZE | ((value >>> Short.SIZE) & EVEN_SHORTS);
+                value = (value & Encoding.EVEN_BYTES) << Byte.SIZE | ((value >>> Byte.SIZE) & Encoding.EVEN_BYTES);
+                value = (value & Encoding.EVEN_SHORTS) << Short.SIZE | ((value >>> Short.SIZE) & Encoding.EVEN_SHORTS);
                 Encoding.LONG_VIEW.set(target, offset - Long.BYTES, value << Integer.SIZE | value >>> Integer.SIZE);
                 offset -= SerialTypes.getFixedSize(type);
             } else {

@@ -35,7 +35,6 @@ public final class ShadowEditor extends DatabaseEditor {
     private ShadowEditor(ShadowPageStore pages) throws IOException {
         super(pages);
         this.pages = pages;
-        baseTreePages.putAll(initialTrees.getLargeTrees());
     }
 
     /**
@@ -61,7 +60,9 @@ public final class ShadowEditor extends DatabaseEditor {
      */
     public ConcurrentChanges compareVersion(PageSource source, BitSet writtenPages) throws IOException {
         beginOperation();
-        if (lastChanges != null) {
+        if (lastChanges == null) {
+            baseTreePages.putAll(initialTrees.completeLargeTrees());
+        } else {
             lastChanges.advanceTreePages();
         }
         PageStore base = pages.getBase();

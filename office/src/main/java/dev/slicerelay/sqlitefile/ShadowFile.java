@@ -7,8 +7,17 @@ import java.io.IOException;
  * once, and keeps its content even if another connection commits a page with that number.
  */
 public interface ShadowFile {
-    /** The caller may reuse {@code content}. Interior pages are numbered from other runs than the rest. */
-    void writePage(int pageNumber, byte[] content, boolean isInterior) throws IOException;
+    /** What a page holds, which tells how soon it is read again. */
+    enum PageKind {
+        /** Interior pages are numbered from other runs than the rest. */
+        INTERIOR,
+        INDEX_LEAF,
+        /** A table's leaf or an overflow page. */
+        ROWS
+    }
+
+    /** The caller may reuse {@code content}. */
+    void writePage(int pageNumber, byte[] content, PageKind kind) throws IOException;
 
     void readPage(int pageNumber, byte[] target) throws IOException;
 

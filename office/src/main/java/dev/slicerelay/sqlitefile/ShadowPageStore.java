@@ -80,12 +80,18 @@ final class ShadowPageStore extends PageStore {
         if (isRoot || isLocked) {
             heldPages.put(pageNumber, Arrays.copyOf(content, pageSize));
         } else {
-            byte type = content[0];
-            file.writePage(
-                    pageNumber,
-                    content,
-                    type == TreePage.getPageType(true, false) || type == TreePage.getPageType(false, false));
+            file.writePage(pageNumber, content, classifyPage(content[0]));
         }
+    }
+
+    /** An overflow page starts with a page number. In a huge database it may be misclassified, which affects only speed. */
+    private static ShadowFile.PageKind classifyPage(byte type) {
+        if (type == TreePage.getPageType(true, true)) {
+            return ShadowFile.PageKind.INDEX_LEAF;
+        }
+        return type == TreePage.getPageType(true, false) || type == TreePage.getPageType(false, false)
+                ? ShadowFile.PageKind.INTERIOR
+                : ShadowFile.PageKind.ROWS;
     }
 
     @Override

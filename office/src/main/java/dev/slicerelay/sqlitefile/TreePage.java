@@ -27,6 +27,11 @@ final class TreePage extends CellList {
     /** The first step of an exponential search: about half the distance between the changes of a large delivery. */
     private static final int FIRST_SEARCH_STEP = 7;
 
+    /** The greatest abbreviation of an integer of four bytes. */
+    private static final long MAX_SMALL_KEY = 2L * Integer.MAX_VALUE;
+
+    private static final int SLOPE_BITS = 16;
+
     int pageNumber;
     boolean isLeaf;
     /** Child {@code i} precedes cell {@code i}, and child {@link #count} is the rightmost one. */
@@ -46,6 +51,11 @@ final class TreePage extends CellList {
     private int[] keyStamps = new int[0];
 
     private int loadCount;
+
+    // A search guesses its result from the value at which the last one ended, and the page's density, which has
+    // SLOPE_BITS of fraction.
+    private int anchorValue;
+    private long cellsPerValue;
 
     /** The end of each cell in {@link #image}. */
     private int[] cellEnds = new int[0];
@@ -118,7 +128,14 @@ final class TreePage extends CellList {
 
     private boolean hasAscendingKeys() throws IOException {
         if (hasLazyKeys) {
-            return count < 2 || isAscending(comparator.compareKeys(this, 0, this, count - 1));
+            if (count < 2) {
+                return true;
+            }
+            boolean isAscending = isAscending(comparator.compareKeys(this, 0, this, count - 1));
+            anchorValue = (int) (highKeys[0] >> 1);
+            cellsPerValue =
+                    ((long) count << SLOPE_BITS) / Math.max(1, (highKeys[count - 1] >> 1) - (highKeys[0] >> 1) + 1);
+            return isAscending;
         }
         if (!order.isPrefix) {
             return comparator.isStrictlyAscending(this);
@@ -177,8 +194,16 @@ final class TreePage extends CellList {
             return super.skipSmallerKeys(fromIndex, toIndex, highKey, lowKey);
         }
         int low = fromIndex;
-        if (mayHaveSmallPairs && highKey > 2 && highKey >>> Integer.SIZE == 0) {
-            low = skipSmallerIntegers(bytes, bounds, fromIndex, toIndex, (int) (highKey >> 1));
+        if (low < toIndex
+                && mayHaveSmallPairs
+                && isSmallInteger(highKey)
+                && (isSmallInteger(lowKey) || lowKey == KeyOrder.ABSENT_FIELD)) {
+            long secondField = lowKey == KeyOrder.ABSENT_FIELD ? 0 : lowKey >> 1;
+            int found = searchSmallPairs(fromIndex, toIndex, highKey << (Integer.SIZE - 1) | secondField);
+            if (found >= 0) {
+                return found;
+            }
+            low = ~found;
         }
         if (low == toIndex || !precedesKey(low, highKey, lowKey)) {
             return low;
@@ -196,26 +221,68 @@ final class TreePage extends CellList {
         return low;
     }
 
+    /** Returns whether {@code abbreviation} is that of an integer from 0 to 2^31 - 1. */
+    private static boolean isSmallInteger(long abbreviation) {
+        return (abbreviation & ~MAX_SMALL_KEY) == 0;
+    }
+
     /**
-     * Skips pairs whose first field is less than {@code value} and has the same size. A scan mispredicts one branch, and so is faster
-     * than a search over the distance between the changes of a large delivery.
+     * As {@link #skipSmallerKeys}, for a {@code target} in the form of {@link #readSmallPair}. At a cell of another form, it returns the
+     * complement of an index before which all keys are smaller. The search starts where evenly spread values would have the target.
      */
-    private static int skipSmallerIntegers(byte[] cells, int[] bounds, int fromIndex, int toIndex, int value) {
-        int size = SerialTypes.getIntegerSize(value);
-        int limit = value << (Integer.SIZE - Byte.SIZE * size);
-        int index = fromIndex;
-        for (; index < toIndex; index++) {
-            int offset = bounds[index + 1];
-            if (((cells[offset] >> 7) | (cells[offset + 1] ^ 3) | (cells[offset + 2] ^ size)) != 0
-                    || (cells[offset + 4] << 24
-                                    | (cells[offset + 5] & 255) << 16
-                                    | (cells[offset + 6] & 255) << 8
-                                    | (cells[offset + 7] & 255))
-                            >= limit) {
-                break;
+    private int searchSmallPairs(int fromIndex, int toIndex, long target) {
+        int low = fromIndex;
+        int high = toIndex;
+        long highPair = 0;
+        int value = (int) (target >>> Integer.SIZE);
+        int probe = low + (int) ((Math.max(0, (long) value - anchorValue) * cellsPerValue) >> SLOPE_BITS);
+        probe = probe >= low && probe < high ? probe : high - 1;
+        for (int probeCount = 0; low < high; probeCount++) {
+            long pair = readSmallPair(bytes, bounds[probe + 1]);
+            if (pair < 0) {
+                return ~low;
             }
+            // The steps are 1, 1, 2, 2, 4, ...
+            int step = 1 << (probeCount >> 1);
+            if (pair < target) {
+                low = probe + 1;
+                probe += step;
+            } else {
+                high = probe;
+                highPair = pair;
+                probe -= step;
+            }
+            probe = probe >= low && probe < high ? probe : (low + high) >>> 1;
         }
-        return index;
+        anchorValue = value;
+        if (low < toIndex) {
+            keyStamps[low] = loadCount;
+            setSmallPair(low, highPair);
+        }
+        return low;
+    }
+
+    /** Returns the first field in the upper half and the second in the lower, or -1 unless the entry is two integers of 1 to 4 bytes that are not negative. */
+    private static long readSmallPair(byte[] cells, int offset) {
+        int firstSize = cells[offset + 2];
+        int secondSize = cells[offset + 3];
+        long word = (long) Encoding.LONG_VIEW.get(cells, offset + 4);
+        // This is Long.reverseBytes, which the C1 compiler would call.
+        word = (word & Encoding.EVEN_BYTES) << Byte.SIZE | ((word >>> Byte.SIZE) & Encoding.EVEN_BYTES);
+        word = (word & Encoding.EVEN_SHORTS) << Short.SIZE | ((word >>> Short.SIZE) & Encoding.EVEN_SHORTS);
+        word = word << Integer.SIZE | word >>> Integer.SIZE;
+        long secondWord = word << (Byte.SIZE * firstSize);
+        int errors = (((firstSize - 1) | (secondSize - 1)) & -Integer.BYTES)
+                | (cells[offset] ^ (3 + firstSize + secondSize))
+                | (cells[offset + 1] ^ 3);
+        return errors != 0 || (word | secondWord) < 0
+                ? -1
+                : word >>> (-Byte.SIZE * firstSize) << Integer.SIZE | secondWord >>> (-Byte.SIZE * secondSize);
+    }
+
+    private void setSmallPair(int index, long pair) {
+        highKeys[index] = pair >>> Integer.SIZE << 1;
+        lowKeys[index] = hasOneField ? KeyOrder.ABSENT_FIELD : pair << 1 & MAX_SMALL_KEY;
     }
 
     private boolean precedesKey(int index, long highKey, long lowKey) throws IOException {
@@ -422,35 +489,12 @@ final class TreePage extends CellList {
     }
 
     private void abbreviateKey(int index) throws IOException {
-        if (!mayHaveSmallPairs || !tryAbbreviateSmallPair(index)) {
+        long pair = mayHaveSmallPairs ? readSmallPair(bytes, bounds[index + 1]) : -1;
+        if (pair >= 0) {
+            setSmallPair(index, pair);
+        } else {
             wrapKey(index, keyReader, order.getFieldCount());
             order.abbreviateKey(keyReader, this, index);
         }
-    }
-
-    /** Returns false unless the entry consists of two integers of 1 to 4 bytes. */
-    private boolean tryAbbreviateSmallPair(int index) {
-        byte[] cells = bytes;
-        int offset = bounds[index + 1];
-        int firstSize = cells[offset + 2];
-        int secondSize = cells[offset + 3];
-        if ((((firstSize - 1) | (secondSize - 1)) & -Integer.BYTES) != 0
-                || cells[offset] != 3 + firstSize + secondSize
-                || cells[offset + 1] != 3) {
-            return false;
-        }
-        highKeys[index] = 2L * readInteger(cells, offset + 4, firstSize);
-        lowKeys[index] =
-                hasOneField ? KeyOrder.ABSENT_FIELD : 2L * readInteger(cells, offset + 4 + firstSize, secondSize);
-        return true;
-    }
-
-    /** It has no branch, and reads four bytes whatever the {@code size}. */
-    private static int readInteger(byte[] cells, int offset, int size) {
-        return (cells[offset] << 24
-                        | (cells[offset + 1] & 255) << 16
-                        | (cells[offset + 2] & 255) << 8
-                        | (cells[offset + 3] & 255))
-                >> (Integer.SIZE - Byte.SIZE * size);
     }
 }

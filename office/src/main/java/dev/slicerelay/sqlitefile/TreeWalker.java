@@ -1,6 +1,7 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -13,6 +14,9 @@ final class TreeWalker {
     private final PageStore pages;
     private final boolean mayBeUncached;
     private final RawPage page;
+    /** The children of the level being read, as the words of a {@link BitSet}. */
+    private final long[] childWords;
+
     private final BitSet referencedPages = new BitSet();
 
     /** {@code mayBeUncached} is false if the b-trees have been walked before. */
@@ -20,40 +24,70 @@ final class TreeWalker {
         this.pages = pages;
         this.mayBeUncached = mayBeUncached;
         page = new RawPage(pages);
+        childWords = new long[pages.pageCount / Long.SIZE + 1];
     }
 
-    /** Returns the pages of the b-tree. It reads each level in the order of the file, so that adjacent pages share a request. */
-    BitSet walkTree(int rootPageNumber) throws IOException {
+    /** The pages of one b-tree. Few are interior. */
+    record TreePages(BitSet leaves, int[] interiorPages) {
+        /** Adds the interior pages to {@link #leaves}, and returns that set. */
+        BitSet mergeSets() {
+            for (int pageNumber : interiorPages) {
+                leaves.set(pageNumber);
+            }
+            return leaves;
+        }
+    }
+
+    /** Reads each level in the order of the file, so that adjacent pages share a request. */
+    TreePages walkTree(int rootPageNumber) throws IOException {
         addReference(rootPageNumber, 0);
-        BitSet treePages = new BitSet();
+        int[] interiorPages = {};
         BitSet level = new BitSet();
         level.set(rootPageNumber);
         for (int depth = 0; ; depth++) {
-            treePages.or(level);
-            int firstNumber = level.nextSetBit(0);
-            page.loadPage(firstNumber);
+            page.loadPage(level.nextSetBit(0));
             if (page.isLeaf()) {
-                return treePages;
+                return new TreePages(level, interiorPages);
             }
-            int readCount = 0;
-            BitSet children = new BitSet();
-            for (int number = firstNumber; number >= 0; number = level.nextSetBit(number + 1)) {
-                if (number != firstNumber) {
-                    if (mayBeUncached && readCount++ % PREFETCHED_PAGE_COUNT == 0) {
-                        pages.source.prefetchPages(level, number, PREFETCHED_PAGE_COUNT);
-                    }
-                    page.loadPage(number);
-                }
-                if (page.isLeaf()) {
-                    throw new DatabaseFormatException(number, "its b-tree has leaves at different depths");
-                }
-                for (int child : page.listChildren()) {
-                    addReference(child, depth + 1);
-                    children.set(child);
-                }
-            }
-            level = children;
+            int firstIndex = interiorPages.length;
+            interiorPages = Arrays.copyOf(interiorPages, firstIndex + level.cardinality());
+            TreePage.checkDepth(level.nextSetBit(0), depth + 1);
+            level = readChildren(level, interiorPages, firstIndex);
         }
+    }
+
+    /** Also lists the pages of {@code level}, whose first one is loaded, in {@code pageNumbers} from {@code firstIndex} on. */
+    private BitSet readChildren(BitSet level, int[] pageNumbers, int firstIndex) throws IOException {
+        int childCount = 0;
+        int index = firstIndex;
+        for (int number = level.nextSetBit(0); number >= 0; number = level.nextSetBit(number + 1), index++) {
+            if (index > firstIndex) {
+                if (mayBeUncached && (index - firstIndex) % PREFETCHED_PAGE_COUNT == 1) {
+                    pages.source.prefetchPages(level, number, PREFETCHED_PAGE_COUNT);
+                }
+                page.loadPage(number);
+            }
+            if (page.isLeaf()) {
+                throw new DatabaseFormatException(number, "its b-tree has leaves at different depths");
+            }
+            pageNumbers[index] = number;
+            page.markChildren(childWords);
+            childCount += page.getCellCount() + 1;
+        }
+        BitSet children = BitSet.valueOf(childWords);
+        Arrays.fill(childWords, children.nextSetBit(0) / Long.SIZE, Math.ceilDiv(children.length(), Long.SIZE), 0);
+        if (children.intersects(pages.freePages)
+                || children.intersects(referencedPages)
+                || children.get(pages.lockBytePageNumber)) {
+            for (int child = children.nextSetBit(0); child >= 0; child = children.nextSetBit(child + 1)) {
+                addReference(child, 1);
+            }
+        }
+        if (children.cardinality() < childCount) {
+            throw new DatabaseFormatException(pageNumbers[firstIndex], "its level references a page twice");
+        }
+        referencedPages.or(children);
+        return children;
     }
 
     void addReference(int pageNumber, int depth) throws DatabaseFormatException {

@@ -104,6 +104,14 @@ public final class MachineQueue {
                 .runInTurn(isCancelled, () -> runInTurn(() -> true, () -> runInTurn(() -> true, action)));
     }
 
+    /**
+     * As {@link #runInTurn}, for a page merge, which blocks no local writer. It can take twice as many turns, since merges that share the
+     * cores end sooner than a last few that leave some idle.
+     */
+    public void runInMergeTurn(BooleanSupplier isCancelled, Runnable action) {
+        runInTurn(2 * turnCount, isCancelled, action);
+    }
+
     /** As {@link #runInTurn}, for an {@code action} that holds the write lock throughout. It can take only half of the turns. */
     public void runInLockingTurn(BooleanSupplier isCancelled, Runnable action) {
         runInTurn(Math.ceilDiv(turnCount, 2), isCancelled, action);

@@ -44,6 +44,11 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Announces a delivery of about {@code rowCount} rows, so that the disk can work while it arrives. */
     default void expectDelivery(long rowCount) {}
 
+    /** Returns whether a delivery of {@code rowCount} rows to the stored tables will probably be a page merge. */
+    default boolean expectsPageMerge(long rowCount) {
+        return false;
+    }
+
     /** Sets the limits beyond which {@link #applyDelivery} throws {@link RemovalRefusedException}. */
     default void setRemovalLimits(Message.RemovalLimits limits) {}
 

@@ -9,6 +9,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * that a long transaction has used. Thread-safe.
  */
 final class BufferPool {
+    /** A slow disk spends a fifth of its time on the seeks between requests of this size. */
+    static final int WINDOW_BYTES = 1024 * 1024;
+
+    /** The buffers of a merge's sequential reads and writes. */
+    static final BufferPool WINDOWS = new BufferPool(WINDOW_BYTES);
+
     private final int byteCount;
     private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
 

@@ -70,10 +70,10 @@ public final class CommittedVersion implements PageSource {
             throw new IOException("cannot read page " + pageNumber + " of " + pageCount);
         }
         int frame = frames.getFrame(pageNumber);
-        if (frame == 0) {
-            database.readPage((pageNumber - 1L) * pageSize, target);
-        } else {
+        if (frame != 0) {
             wal.readPage(FrameWriter.getEndOffset(frame, pageSize) - pageSize, target);
+        } else if (!databaseFile.tryReadStreamedPage(pageNumber, target)) {
+            database.readPage((pageNumber - 1L) * pageSize, target);
         }
     }
 

@@ -37,6 +37,14 @@ public final class DirectFile implements Closeable {
         }
     }
 
+    static long alignDown(long offset) {
+        return offset & -BLOCK_BYTES;
+    }
+
+    static long alignUp(long offset) {
+        return alignDown(offset + BLOCK_BYTES - 1);
+    }
+
     /** Returns whether all of {@code source} was written. */
     boolean tryWrite(ByteBuffer source, long offset) throws IOException {
         try {

@@ -7,15 +7,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes pages straight into unused parts of the database file, in runs. One batch of runs goes to the disk while the merge computes
  * the next. So the final sync has little to wait for, and neither has that of an application. Not thread-safe.
+ *
+ * <p>Long runs of index leaves bypass the page cache: they are most of a merge's bytes, and live deliveries seldom read them. No
+ * other write runs meanwhile, because a dirty block in the same folio would keep the kernel from dropping a stale copy.
  */
 public final class DirectPageWriter implements ShadowWriter {
-    private static final int RUN_BYTES = 256 * 1024;
-
-    private static final BufferPool BUFFERS = new BufferPool(RUN_BYTES);
+    private static final int CACHED_RUN_BYTES = 256 * 1024;
+    private static final int MIN_DIRECT_BYTES = 64 * 1024;
+    private static final BufferPool INTERIOR_BUFFERS = new BufferPool(CACHED_RUN_BYTES);
 
     private final WalFiles files;
     private final PrefetchingFile source;
@@ -25,8 +29,14 @@ public final class DirectPageWriter implements ShadowWriter {
     private final long initialLength;
     private final List<Range> dirtyRanges = new ArrayList<>();
     private List<Range> inFlightRanges = List.of();
-    private final Run leafRun = new Run();
-    private final Run interiorRun = new Run();
+    private final Run leafRun = new Run(BufferPool.WINDOWS.acquireBuffer());
+    private final Run interiorRun = new Run(INTERIOR_BUFFERS.acquireBuffer());
+    private final IoThread directThread = new IoThread("page-write");
+    private final BitSet writtenLeaves = new BitSet();
+    /** The source of the last direct write. */
+    private @Nullable ByteBuffer directBuffer;
+
+    private int maxDirectBytes = CACHED_RUN_BYTES;
 
     private ReadAheadFile reader;
     private boolean isReaderStale;
@@ -41,16 +51,26 @@ public final class DirectPageWriter implements ShadowWriter {
         }
     }
 
-    /** Consecutive pages that have not been written yet. */
+    /** Consecutive pages that have not been written yet. The buffer starts at the start of a block. */
     private final class Run {
-        final ByteBuffer buffer = BUFFERS.acquireBuffer();
+        ByteBuffer buffer;
+        long bufferOffset;
         int start;
         int end;
+        boolean isDirect;
+
+        Run(ByteBuffer buffer) {
+            this.buffer = buffer;
+        }
+
+        int getIndex(int pageNumber) {
+            return (int) ((pageNumber - 1L) * pageSize - bufferOffset);
+        }
 
         boolean tryReadPage(int pageNumber, byte[] target) {
             boolean isContained = pageNumber >= start && pageNumber < end;
             if (isContained) {
-                buffer.get((pageNumber - start) * pageSize, target, 0, pageSize);
+                buffer.get(getIndex(pageNumber), target, 0, pageSize);
             }
             return isContained;
         }
@@ -94,16 +114,23 @@ public final class DirectPageWriter implements ShadowWriter {
     }
 
     @Override
-    public void writePage(int pageNumber, byte[] content, boolean isInterior) throws IOException {
-        Run run = isInterior ? interiorRun : leafRun;
+    public void writePage(int pageNumber, byte[] content, PageKind kind) throws IOException {
+        Run run = kind == PageKind.INTERIOR ? interiorRun : leafRun;
         if (pageNumber != run.end) {
             flushRun(run);
+        }
+        if (run.start == run.end) {
             run.start = pageNumber;
             run.end = pageNumber;
+            run.bufferOffset = DirectFile.alignDown((pageNumber - 1L) * pageSize);
+            run.isDirect = kind == PageKind.INDEX_LEAF;
         }
-        run.buffer.put((run.end++ - run.start) * pageSize, content, 0, pageSize);
+        int index = run.getIndex(run.end++);
+        run.buffer.put(index, content, 0, pageSize);
         lastPageNumber = Math.max(lastPageNumber, pageNumber);
-        if ((long) pageNumber * pageSize % RUN_BYTES == 0) {
+        if (run.isDirect
+                ? index + pageSize >= maxDirectBytes
+                : ((long) pageNumber * pageSize & (CACHED_RUN_BYTES - 1)) == 0) {
             flushRun(run);
         }
     }
@@ -112,11 +139,47 @@ public final class DirectPageWriter implements ShadowWriter {
         if (run.start == run.end) {
             return;
         }
-        Range range = new Range((run.start - 1L) * pageSize, (run.end - run.start) * pageSize);
+        directThread.awaitAction();
         isSynced = false;
         isReaderStale = true;
-        exclusion.runWhileHeld(() -> file.writeBytes(range.offset(), run.buffer, range.length()));
+        int startIndex = run.getIndex(run.start);
+        int endIndex = run.getIndex(run.end);
+        int directStart = (int) DirectFile.alignUp(startIndex);
+        int directEnd = (int) DirectFile.alignDown(endIndex);
+        if (run.isDirect && directEnd - directStart >= MIN_DIRECT_BYTES) {
+            writeCached(run, startIndex, directStart);
+            writeCached(run, directEnd, endIndex);
+            startDirectWrite(run, directStart, directEnd);
+            writtenLeaves.set(run.start, run.end);
+        } else {
+            writeCached(run, startIndex, endIndex);
+        }
         run.start = run.end;
+    }
+
+    private void startDirectWrite(Run run, int startIndex, int endIndex) throws IOException {
+        ByteBuffer filled = run.buffer;
+        run.buffer = directBuffer != null ? directBuffer : BufferPool.WINDOWS.acquireBuffer();
+        directBuffer = filled;
+        long offset = run.bufferOffset + startIndex;
+        ByteBuffer bytes = filled.slice(startIndex, endIndex - startIndex);
+        directThread.startAction(() -> exclusion.runWhileHeld(() -> {
+            if (!file.tryWriteDirect(offset, bytes, bytes.capacity())) {
+                file.writeBytes(offset, bytes, bytes.capacity());
+                file.awaitWriteback(offset, bytes.capacity());
+            }
+        }));
+        maxDirectBytes = Integer.highestOneBit(
+                Math.clamp(source.getBudget().getByteCount(), CACHED_RUN_BYTES, BufferPool.WINDOW_BYTES));
+    }
+
+    private void writeCached(Run run, int startIndex, int endIndex) throws IOException {
+        if (startIndex == endIndex) {
+            return;
+        }
+        Range range = new Range(run.bufferOffset + startIndex, endIndex - startIndex);
+        exclusion.runWhileHeld(
+                () -> file.writeBytes(range.offset(), run.buffer.slice(startIndex, range.length()), range.length()));
         boolean isAdjacent = !dirtyRanges.isEmpty() && dirtyRanges.getLast().getEndOffset() == range.offset();
         Range first = isAdjacent ? dirtyRanges.removeLast() : range;
         dirtyRanges.add(new Range(first.offset(), (int) (range.getEndOffset() - first.offset())));
@@ -139,9 +202,13 @@ public final class DirectPageWriter implements ShadowWriter {
         if (!leafRun.tryReadPage(pageNumber, target) && !interiorRun.tryReadPage(pageNumber, target)) {
             if (isReaderStale) {
                 isReaderStale = false;
+                directThread.awaitAction();
+                source.declareWrittenGroup(writtenLeaves);
                 reader = createReader();
             }
-            reader.readPage((pageNumber - 1L) * pageSize, target);
+            if (!source.tryReadWrittenPage(writtenLeaves, pageNumber, target)) {
+                reader.readPage((pageNumber - 1L) * pageSize, target);
+            }
         }
     }
 
@@ -149,6 +216,7 @@ public final class DirectPageWriter implements ShadowWriter {
     public void syncPages() throws IOException {
         flushRun(interiorRun);
         flushRun(leafRun);
+        directThread.awaitAction();
         if (!isSynced) {
             // A failed writeback is reported to each descriptor once, so this one must not keep it for the next merge.
             file.awaitWriteback(0, 0);
@@ -167,6 +235,7 @@ public final class DirectPageWriter implements ShadowWriter {
 
     @Override
     public void discardPages() throws IOException {
+        directThread.discardAction();
         if ((long) lastPageNumber * pageSize > initialLength && exclusion.isHeld()) {
             exclusion.runWhileHeld(() -> file.truncateFile(initialLength));
         }
@@ -177,8 +246,12 @@ public final class DirectPageWriter implements ShadowWriter {
     public void close() {
         if (!closed) {
             closed = true;
-            BUFFERS.releaseBuffer(leafRun.buffer);
-            BUFFERS.releaseBuffer(interiorRun.buffer);
+            directThread.discardAction();
+            BufferPool.WINDOWS.releaseBuffer(leafRun.buffer);
+            INTERIOR_BUFFERS.releaseBuffer(interiorRun.buffer);
+            if (directBuffer != null) {
+                BufferPool.WINDOWS.releaseBuffer(directBuffer);
+            }
         }
     }
 }

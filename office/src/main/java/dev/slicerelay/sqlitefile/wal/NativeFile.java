@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file descriptor of Linux on x86-64, with the calls that the JDK lacks. An interrupt does not close it. Thread-safe.
@@ -38,6 +39,8 @@ public final class NativeFile implements Closeable {
     }
 
     private static final int O_RDWR_CLOEXEC = 2 | 0x80000;
+    private static final int O_DIRECT = 0x4000;
+    private static final int RWF_NOWAIT = 8;
     private static final int F_GETLK = 5;
     private static final int F_OFD_GETLK = 36;
     private static final int F_OFD_SETLK = 37;
@@ -51,13 +54,14 @@ public final class NativeFile implements Closeable {
 
     private static final MethodHandle CALL = Linker.nativeLinker()
             .downcallHandle(
-                    FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                    FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                     Linker.Option.captureCallState("errno"),
                     Linker.Option.firstVariadicArg(2));
 
     private static final MemorySegment OPEN = findFunction("open");
     private static final MemorySegment CLOSE = findFunction("close");
     private static final MemorySegment PREAD = findFunction("pread");
+    private static final MemorySegment PREADV2 = findFunction("preadv2");
     private static final MemorySegment PWRITE = findFunction("pwrite");
     private static final MemorySegment FCNTL = findFunction("fcntl");
     private static final MemorySegment FTRUNCATE = findFunction("ftruncate");
@@ -66,21 +70,32 @@ public final class NativeFile implements Closeable {
     private static final MemorySegment GETRUSAGE = findFunction("getrusage");
     private static final MemorySegment STRERROR = findFunction("strerror");
 
+    /** Receives {@code errno}. Calls of different threads may block at the same time. */
+    private static final ThreadLocal<MemorySegment> ERROR_NUMBER =
+            ThreadLocal.withInitial(() -> MemorySegment.ofBuffer(allocateStruct(Long.BYTES)));
+
     private final Path path;
     private final int descriptor;
+    /** A second descriptor, which bypasses the page cache. It is negative if the file system refuses one, and null until its first use. */
+    private @Nullable Integer directDescriptor;
+
     // Guarded by this.
-    private final ByteBuffer errorNumber = allocateStruct(Long.BYTES);
-    private final MemorySegment errorNumberSegment = MemorySegment.ofBuffer(errorNumber);
     private final ByteBuffer lock = allocateStruct(32);
     private final ByteBuffer usage = allocateStruct(144);
+    /** A struct iovec, followed by the byte that it points to. */
+    private final ByteBuffer probe = allocateStruct(2 * Long.BYTES + 1);
 
     /** Opens an existing file for reading and writing. */
     public NativeFile(Path path) throws IOException {
         this.path = path;
-        byte[] name = path.toString().getBytes(Charset.forName(System.getProperty("sun.jnu.encoding", UTF_8.name())));
+        descriptor = checkResult("open", openDescriptor(path.toString(), O_RDWR_CLOEXEC));
+    }
+
+    private int openDescriptor(String fileName, int flags) {
+        byte[] name = fileName.getBytes(Charset.forName(System.getProperty("sun.jnu.encoding", UTF_8.name())));
         ByteBuffer string = ByteBuffer.allocateDirect(name.length + 1).put(0, name);
         try {
-            descriptor = checkResult("open", callFunction(OPEN, getAddress(string), O_RDWR_CLOEXEC, 0, 0));
+            return callFunction(OPEN, getAddress(string), flags, 0, 0);
         } finally {
             Reference.reachabilityFence(string);
         }
@@ -95,6 +110,7 @@ public final class NativeFile implements Closeable {
                     arena.allocate(JAVA_LONG),
                     0L,
                     arena.allocateFrom(name).address(),
+                    0L,
                     0L,
                     0L));
         } catch (Throwable e) {
@@ -111,17 +127,27 @@ public final class NativeFile implements Closeable {
     }
 
     /** Returns the result of a function that returns an {@code int} or a small size, or the negated {@code errno}. */
-    private synchronized int callFunction(MemorySegment function, long first, long second, long third, long fourth) {
-        int result;
-        do {
-            result = (int) invokeFunction(function, first, second, third, fourth);
-        } while (result < 0 && errorNumber.getInt(0) == EINTR);
-        return result < 0 ? -errorNumber.getInt(0) : result;
+    private int callFunction(MemorySegment function, long first, long second, long third, long fourth) {
+        while (true) {
+            int result = (int) invokeFunction(function, first, second, third, fourth);
+            int errorNumber = result < 0 ? getErrorNumber() : 0;
+            if (errorNumber != EINTR) {
+                return result < 0 ? -errorNumber : result;
+            }
+        }
     }
 
-    private synchronized long invokeFunction(MemorySegment function, long first, long second, long third, long fourth) {
+    private static int getErrorNumber() {
+        return ERROR_NUMBER.get().asByteBuffer().order(ByteOrder.nativeOrder()).getInt(0);
+    }
+
+    private long invokeFunction(MemorySegment function, long first, long second, long third, long fourth) {
+        return invokeFunction(function, first, second, third, fourth, 0);
+    }
+
+    private long invokeFunction(MemorySegment function, long first, long second, long third, long fourth, long fifth) {
         try {
-            return (long) CALL.invokeExact(function, errorNumberSegment, first, second, third, fourth);
+            return (long) CALL.invokeExact(function, ERROR_NUMBER.get(), first, second, third, fourth, fifth);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call the C library for " + path, e);
         }
@@ -161,6 +187,45 @@ public final class NativeFile implements Closeable {
         } finally {
             Reference.reachabilityFence(source);
         }
+    }
+
+    /** The path in /proc leads to the open file, even if another has taken its name. */
+    private synchronized int getDirectDescriptor() {
+        if (directDescriptor == null) {
+            directDescriptor = openDescriptor("/proc/self/fd/" + descriptor, O_RDWR_CLOEXEC | O_DIRECT);
+        }
+        return directDescriptor;
+    }
+
+    /** As {@link #readBytes}, past the page cache, for a range that is aligned to blocks. Returns a negative number on any failure. */
+    int tryReadDirect(long offset, ByteBuffer target, int length) {
+        return callDirect(PREAD, offset, target, length);
+    }
+
+    /** As {@link #writeBytes}, past the page cache, for a range that is aligned to blocks. Returns whether all of it was written. */
+    boolean tryWriteDirect(long offset, ByteBuffer source, int length) {
+        return callDirect(PWRITE, offset, source, length) == length;
+    }
+
+    private int callDirect(MemorySegment function, long offset, ByteBuffer buffer, int length) {
+        int direct = getDirectDescriptor();
+        try {
+            return direct < 0
+                    ? direct
+                    : callFunction(function, direct, getAddress(buffer.slice(0, length)), length, offset);
+        } finally {
+            Reference.reachabilityFence(buffer);
+        }
+    }
+
+    /** Returns false only if the byte at {@code offset} is known not to be in the page cache. The kernel may then start to read its block. */
+    synchronized boolean isCached(long offset) {
+        if (PREADV2.address() == 0) {
+            return true;
+        }
+        long address = getAddress(probe);
+        probe.putLong(0, address + 2 * Long.BYTES).putLong(Long.BYTES, 1);
+        return invokeFunction(PREADV2, descriptor, address, 1, offset, RWF_NOWAIT) >= 0 || getErrorNumber() != EAGAIN;
     }
 
     void truncateFile(long length) throws IOException {
@@ -217,7 +282,10 @@ public final class NativeFile implements Closeable {
 
     /** Releases all POSIX locks that the process has on the file. No other call may follow. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (directDescriptor != null && directDescriptor >= 0) {
+            invokeFunction(CLOSE, directDescriptor, 0, 0, 0);
+        }
         invokeFunction(CLOSE, descriptor, 0, 0, 0);
     }
 }

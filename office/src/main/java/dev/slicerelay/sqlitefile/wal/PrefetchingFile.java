@@ -2,16 +2,19 @@ package dev.slicerelay.sqlitefile.wal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a database file for a merge, and replaces the kernel's read-ahead, which is too short for a merge or too long for its
  * scattered reads, and does not know where a b-tree ends. Not thread-safe.
  *
  * <p>The file is divided into regions. A few reads of a region cost as much as reading all of it, so the b-tree's other pages in
- * the region are then requested. While the reads are dense, so are its next pages in the file, in growing batches.
+ * the region are then requested. While the reads are dense, so are its next pages in the file, in growing batches. If they are
+ * also sequential, a {@link PageStream} reads those pages instead.
  */
 public final class PrefetchingFile implements ReadAheadFile.Source {
     static final int MAX_READ_BYTES = 64 * 1024;
@@ -38,6 +41,8 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
     private int[] denseRegionCounts = new int[0];
     private byte[] readCounts = new byte[0];
     private int pageSize;
+    private final IoThread streamThread = new IoThread("page-read");
+    private @Nullable PageStream stream;
 
     public PrefetchingFile(NativeFile file, IoBudget budget) {
         this.file = file;
@@ -56,11 +61,45 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
 
     /** Starts another merge, before which the page cache may have dropped any page. */
     void declareGroups(List<BitSet> pageGroups, int newPageSize) {
-        groups = pageGroups;
+        closeStream();
+        groups = new ArrayList<>(pageGroups);
         pageSize = newPageSize;
         denseRegionCounts = new int[groups.size()];
         readCounts = new byte[0];
         requestedPages.clear();
+    }
+
+    /** Adds a group of pages that the merge has written, or replaces what was read of it. */
+    void declareWrittenGroup(BitSet pages) {
+        if (stream != null && isSameGroup(stream.pages, pages)) {
+            closeStream();
+        }
+        if (!groups.isEmpty() && !isSameGroup(groups.getLast(), pages)) {
+            groups.add(pages);
+            denseRegionCounts = Arrays.copyOf(denseRegionCounts, groups.size());
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSameGroup(BitSet left, BitSet right) {
+        return left == right;
+    }
+
+    private void closeStream() {
+        if (stream != null) {
+            stream.close();
+            stream = null;
+        }
+    }
+
+    /** Returns false unless the page is among those that follow the latest sequential reads. */
+    boolean tryReadStreamedPage(int pageNumber, byte[] target) throws IOException {
+        return stream != null && stream.tryReadPage(pageNumber, target);
+    }
+
+    /** As {@link #tryReadStreamedPage}, for a page of the written {@code group}. Another group may have gained its number from an application. */
+    boolean tryReadWrittenPage(BitSet group, int pageNumber, byte[] target) throws IOException {
+        return stream != null && isSameGroup(stream.pages, group) && stream.tryReadPage(pageNumber, target);
     }
 
     public void endMerge() {
@@ -73,7 +112,7 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
         for (int group = 0; group < groups.size(); group++) {
             int pageNumber = (int) (offset / pageSize) + 1;
             if (groups.get(group).get(pageNumber)) {
-                recordRead(group, pageNumber);
+                recordRead(group, pageNumber, maxLength > pageSize);
                 break;
             }
         }
@@ -82,7 +121,7 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
         return count;
     }
 
-    private void recordRead(int group, int pageNumber) {
+    private void recordRead(int group, int pageNumber, boolean isSequential) throws IOException {
         int regionLength = REGION_BYTES / pageSize;
         int region = (pageNumber - 1) / regionLength;
         int regionEnd = (int) Math.min((region + 1L) * regionLength + 1, Integer.MAX_VALUE);
@@ -96,7 +135,10 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
         if (readCounts[region] >= PREFETCH_READ_COUNT && !requestedPages.get(pageNumber)) {
             requestMissingPages(pages, region * regionLength + 1, regionEnd);
         }
-        if (readCounts[region] == DENSE_READ_COUNT) {
+        if (readCounts[region] == DENSE_READ_COUNT && isSequential) {
+            closeStream();
+            stream = new PageStream(file, streamThread, budget, pageSize, pages, regionEnd);
+        } else if (readCounts[region] == DENSE_READ_COUNT) {
             int batchLength =
                     (int) Math.min((long) ++denseRegionCounts[group] * regionLength, budget.getByteCount() / pageSize);
             int lastNeededPage = skipPages(pages, regionEnd, Math.max(regionLength, batchLength / 4)) - 1;
@@ -136,17 +178,24 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
     private void requestPages(BitSet pages, int firstPageNumber, int pageBytes) {
         for (int start = pages.nextSetBit(0); start >= 0; ) {
             int limit = (int) Math.min((long) start + MAX_REQUEST_BYTES / pageBytes, Integer.MAX_VALUE);
-            int end = start;
-            int next = start;
-            for (; next >= 0 && next < limit && next - end <= MAX_GAP_BYTES / pageBytes; next = pages.nextSetBit(end)) {
-                end = Math.min(pages.nextClearBit(next), limit);
-            }
+            int end = findRequestEnd(pages, start, limit, pageBytes);
             file.adviseRange(
                     (firstPageNumber + start - 1L) * pageBytes,
                     (long) (end - start) * pageBytes,
                     NativeFile.Advice.WILL_NEED);
-            start = next;
+            start = pages.nextSetBit(end);
         }
+    }
+
+    /** Returns the end, at most {@code limit}, of a request for {@code start} and the following {@code pages} up to a long gap. */
+    static int findRequestEnd(BitSet pages, int start, int limit, int pageBytes) {
+        int end = start;
+        for (int next = start;
+                next >= 0 && next < limit && next - end <= MAX_GAP_BYTES / pageBytes;
+                next = pages.nextSetBit(end)) {
+            end = next + pages.get(next, limit).nextClearBit(0);
+        }
+        return end;
     }
 
     /** Drops {@code pages} from the page cache. */

@@ -83,7 +83,7 @@ public final class StagedPageWriter implements ShadowWriter {
     }
 
     @Override
-    public void writePage(int pageNumber, byte[] content, boolean isInterior) throws IOException {
+    public void writePage(int pageNumber, byte[] content, PageKind kind) throws IOException {
         byte[] buffer = buffers[batch.size()];
         System.arraycopy(content, 0, buffer, 0, pageSize);
         batch.put(pageNumber, buffer);

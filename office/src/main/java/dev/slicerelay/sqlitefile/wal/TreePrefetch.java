@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,10 +21,13 @@ import org.slf4j.LoggerFactory;
 public final class TreePrefetch {
     private static final Logger LOG = LoggerFactory.getLogger(TreePrefetch.class);
 
+    /** The page cache costs a merge a quarter more CPU time, which only a transfer that leaves the disk idle for this long repays. */
+    private static final long LEAF_DELAY_MILLIS = 5_000;
+
     private final RandomAccessFile wal;
     private final CommittedVersion version;
     private final PrefetchingFile file;
-    private volatile boolean isStopped;
+    private final CompletableFuture<Boolean> stop = new CompletableFuture<>();
     private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
     /** The WAL must have a committed frame. Only this call uses {@code files}, and only the prefetch may use {@code file} until it is stopped. */
@@ -58,12 +62,16 @@ public final class TreePrefetch {
     private void readTrees(List<Integer> rootPageNumbers, long maxByteCount) throws IOException {
         Source source = new Source();
         Map<Integer, BitSet> trees = DatabaseTrees.listLargeTrees(source);
+        file.endMerge();
+        stop.copy()
+                .completeOnTimeout(true, LEAF_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
         int pageSize = version.getPageSize();
         byte[] page = new byte[pageSize];
         long remainingBytes = maxByteCount;
         for (int root : rootPageNumbers) {
             BitSet pages = trees.getOrDefault(root, new BitSet());
-            for (int start = pages.nextSetBit(0); start >= 0 && remainingBytes > 0 && !isStopped; ) {
+            for (int start = pages.nextSetBit(0); start >= 0 && remainingBytes > 0 && !stop.isDone(); ) {
                 int pageCount = file.getBudget().getByteCount() / pageSize;
                 int end = file.requestNextPages(pages, start, pageCount, pageSize);
                 // This waits for the batch.
@@ -76,7 +84,7 @@ public final class TreePrefetch {
 
     /** Waits for the last request of the started prefetch. */
     public void stopPrefetch() {
-        isStopped = true;
+        stop.complete(true);
         end.join();
     }
 
@@ -93,7 +101,7 @@ public final class TreePrefetch {
 
         @Override
         public void readPage(int pageNumber, byte[] target) throws IOException {
-            if (isStopped) {
+            if (stop.isDone()) {
                 throw new InterruptedIOException("the prefetch was stopped");
             }
             version.readPage(pageNumber, target);

@@ -146,6 +146,10 @@ final class DatabaseWriter implements AutoCloseable {
         return warnings;
     }
 
+    boolean wasMergeDeclined() {
+        return mergeReporter.wasDeclined();
+    }
+
     Map<String, Long> pollResolvedCounts() {
         Map<String, Long> counts = Map.copyOf(resolvedCounts);
         resolvedCounts.clear();

@@ -124,6 +124,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public boolean expectsPageMerge(long rowCount) {
+        return writer != null
+                && writer.getSchema() != null
+                && rowCount >= thresholds.minMergedRowCount()
+                && !writer.wasMergeDeclined();
+    }
+
+    @Override
     public void setRemovalLimits(Message.RemovalLimits limits) {
         removalLimits = limits;
     }

@@ -31,6 +31,11 @@ final class MergeReporter {
                 "The last large delivery was applied through SQL, which is slower than a page merge: " + reason + "."));
     }
 
+    /** Returns whether the last attempted merge was declined. */
+    boolean wasDeclined() {
+        return !warnings.isEmpty();
+    }
+
     List<Warning> listWarnings() {
         return System.nanoTime() - declineNanos < WARNING_NANOS ? warnings : List.of();
     }

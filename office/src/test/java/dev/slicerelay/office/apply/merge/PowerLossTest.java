@@ -42,6 +42,8 @@ class PowerLossTest {
         SQL,
         DIRECT,
         BESIDE_LOCAL_WRITES,
+        /** The index of codes is large enough to be written past the page cache. */
+        UNCACHED_BESIDE_LOCAL_WRITES,
         STAGED_BESIDE_LOCAL_WRITES,
         CONVERTED_BESIDE_LOCAL_WRITES,
         LOCKED;
@@ -79,8 +81,8 @@ class PowerLossTest {
             if (mode == Mode.STAGED_BESIDE_LOCAL_WRITES) {
                 office.executeSql("CREATE TABLE _litestream_lock (id INTEGER)");
             }
-            for (int round = 0; round < 30; round++) {
-                office.deliverChunks(office.encodeChanges(createChanges()), localWrite);
+            for (int round = 0; round < (mode == Mode.UNCACHED_BESIDE_LOCAL_WRITES ? 12 : 30); round++) {
+                office.deliverChunks(office.encodeChanges(createChanges(mode)), localWrite);
                 assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on")))
                         .isEmpty();
                 acknowledgedHorizon++;
@@ -128,11 +130,16 @@ class PowerLossTest {
         }
     }
 
-    private List<String> createChanges() {
+    private List<String> createChanges(Mode mode) {
         List<String> changes = new ArrayList<>();
         if (rows.isEmpty()) {
             rows.put(PERMANENT_ID, PERMANENT_ID + "|permanent|saw");
             changes.add("+product|" + rows.get(PERMANENT_ID) + "|null");
+            for (int id = PERMANENT_ID + 1; mode == Mode.UNCACHED_BESIDE_LOCAL_WRITES && id < 8 * PERMANENT_ID; id++) {
+                // These codes sort between those of the changing rows, whose changes then rewrite the whole index.
+                rows.put(id, id + "|code" + id % PERMANENT_ID + "-".repeat(150) + id + "|filler");
+                changes.add("+product|" + rows.get(id) + "|null");
+            }
         }
         for (int id :
                 random.ints(1 + random.nextInt(200), 0, PERMANENT_ID).distinct().toArray()) {
