@@ -25,7 +25,10 @@ public final class OfficeTracker {
     private static final String STORE_STEP =
             "SELECT slicerelay.store_office_step(?::bigint, ?::bigint, ?::text, ?::text[], ?::text[], ?::jsonb)";
 
-    /** Another relay's step, or the raise of the format. */
+    private static final String UNLESS_TRACKED =
+            " FROM (SELECT FROM slicerelay.office_tracker WHERE tracked_horizon = ?::bigint FOR UPDATE) unchanged";
+
+    /** A conflict with a new catalog state, or the raise of the format. */
     private static final List<String> RETRIED_STATES = List.of("40001", "42883", "42P01", "40P01");
 
     private static final int MAX_ATTEMPT_COUNT = 20;
@@ -95,7 +98,12 @@ public final class OfficeTracker {
                         changes)
                 .computeResult(records::getSpelling);
         Write write = createWrite(state, state.laterHorizon, null, result);
-        Sql.executeUpdate(connection, write.sql, write.parameters.toArray());
+        List<@Nullable Object> parameters = new ArrayList<>(write.parameters);
+        parameters.add(state.trackedHorizon);
+        // Relays reach a horizon together, so losing this race is routine and must log no error at the source.
+        if (Sql.queryRows(connection, write.sql + UNLESS_TRACKED, _ -> true, parameters.toArray()).isEmpty()) {
+            return storeStep(connection, startHorizon, endHorizon);
+        }
         return readState(connection, startHorizon, endHorizon).stamp;
     }
 
