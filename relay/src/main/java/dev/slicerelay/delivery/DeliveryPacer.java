@@ -11,7 +11,7 @@ final class DeliveryPacer {
     /** The interval stops shrinking at this number of offices, which bounds one office's commit rate. */
     private static final int SHORTEST_INTERVAL_OFFICE_COUNT = 50;
 
-    /** The interval follows this multiple of the last delivery's duration, up to this multiple of the full interval. */
+    /** The interval follows this multiple of the shorter of the last two deliveries' durations, up to this multiple of the full interval. */
     private static final int PACING_FACTOR = 3;
 
     private final DeliveryRate rate;
@@ -20,6 +20,7 @@ final class DeliveryPacer {
     private final long positionIntervalNanos;
     private long nextPollNanos;
     private long lastDeliveryNanos;
+    private long lastDurationNanos;
 
     DeliveryPacer(DeliveryOptions options, DeliveryRate rate, int officeCount, long nowNanos) {
         this.rate = rate;
@@ -48,9 +49,10 @@ final class DeliveryPacer {
         lastDeliveryNanos = nowNanos;
     }
 
-    /** Larger deliveries cost an office less per row, so one that is slow to acknowledge gets fewer. */
+    /** Larger deliveries cost an office less per row, so one that is slow to acknowledge gets fewer. One slow commit, as before a checkpoint, does not count. */
     void onDeliveryAcknowledged(long nowNanos) {
-        long durationNanos = nowNanos - lastDeliveryNanos;
+        long durationNanos = Math.min(lastDurationNanos, nowNanos - lastDeliveryNanos);
+        lastDurationNanos = nowNanos - lastDeliveryNanos;
         nextPollNanos = lastDeliveryNanos
                 + Math.max(
                         (long) (rate.getStretch() * minIntervalNanos),

@@ -58,7 +58,20 @@ class DeliveryPacerTest {
         assertThat(pacer.isPositionDue(dueNanos)).isFalse();
     }
 
+    @Test
+    void oneSlowDeliveryDoesNotLengthenTheInterval() {
+        assertThat(acknowledgeDelivery(0)).isEqualTo(INTERVAL_NANOS);
+        assertThat(acknowledgeDelivery(INTERVAL_NANOS / 2)).isEqualTo(INTERVAL_NANOS);
+        assertThat(acknowledgeDelivery(0)).isEqualTo(INTERVAL_NANOS);
+    }
+
+    /** Returns the interval after two deliveries of {@code durationNanos}. */
     private long computeIntervalAfter(long durationNanos) {
+        long _ = acknowledgeDelivery(durationNanos);
+        return acknowledgeDelivery(durationNanos);
+    }
+
+    private long acknowledgeDelivery(long durationNanos) {
         pacer.onDeliveryBegun(START_NANOS);
         pacer.onDeliveryAcknowledged(START_NANOS + durationNanos);
         return durationNanos + pacer.getPollDelayNanos(START_NANOS + durationNanos);
