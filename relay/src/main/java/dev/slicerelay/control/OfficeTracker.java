@@ -101,7 +101,8 @@ public final class OfficeTracker {
         List<@Nullable Object> parameters = new ArrayList<>(write.parameters);
         parameters.add(state.trackedHorizon);
         // Relays reach a horizon together, so losing this race is routine and must log no error at the source.
-        if (Sql.queryRows(connection, write.sql + UNLESS_TRACKED, _ -> true, parameters.toArray()).isEmpty()) {
+        if (Sql.queryRows(connection, write.sql + UNLESS_TRACKED, _ -> true, parameters.toArray())
+                .isEmpty()) {
             return storeStep(connection, startHorizon, endHorizon);
         }
         return readState(connection, startHorizon, endHorizon).stamp;

@@ -61,7 +61,7 @@ final class DelayProbe {
         } else if (elapsedNanos < SERIES_INTERVAL_NANOS || !pacer.isActive(nowNanos)) {
             isDue = false;
         } else {
-            isDue = followsBulkData || pacer.getDelay().tryAddPing(this, nowNanos + getMinNanos(), nowNanos);
+            isDue = followsBulkData || pacer.getDelay().tryAddPing(this, getMinNanos(), nowNanos);
         }
         if (isDue) {
             pingCount++;

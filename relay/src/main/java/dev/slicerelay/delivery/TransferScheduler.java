@@ -10,15 +10,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Grants a fixed number of turns to transfers, urgent requests first and then by deadline.
+ * Grants a limited number of turns to transfers, urgent requests first and then by deadline.
  * Transfers that share the network equally all finish
  * at the end. With turns they finish one after another, and the first offices apply their rows while the others receive.
  * Thread-safe.
  */
 final class TransferScheduler {
-    private final int turnCount;
     private final Set<Request> granted = new HashSet<>();
     private final Queue<Request> waiting = new PriorityQueue<>(Request.ORDER);
+    private int turnCount;
 
     /** One transfer's request. {@code grantHandler} runs on any thread, and must not block. */
     record Request(boolean isUrgent, long deadlineNanos, Runnable grantHandler) {
@@ -56,6 +56,20 @@ final class TransferScheduler {
             newlyGranted = grantFreeTurns();
         }
         newlyGranted.forEach(other -> other.grantHandler().run());
+    }
+
+    /** A lower number takes effect as the transfers request their next turns. */
+    void setTurnCount(int count) {
+        List<Request> newlyGranted;
+        synchronized (this) {
+            turnCount = count;
+            newlyGranted = grantFreeTurns();
+        }
+        newlyGranted.forEach(other -> other.grantHandler().run());
+    }
+
+    synchronized int getGrantedCount() {
+        return granted.size();
     }
 
     private List<Request> grantFreeTurns() {

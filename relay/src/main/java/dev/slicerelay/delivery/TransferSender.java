@@ -169,7 +169,7 @@ final class TransferSender {
 
     void releaseTurn() {
         if (throttle != null) {
-            throttle.releaseTurn();
+            throttle.releaseAll();
         }
     }
 
@@ -177,7 +177,8 @@ final class TransferSender {
         return new TransferThrottle(
                 services.schedulers().getScheduler(transfer.getPhase()),
                 services.schedulers().pacer(),
-                TransferThrottle.computeDeadline(runtime.getNanos(), transfer.countUpserts()),
+                runtime.getNanos(),
+                transfer.countUpserts(),
                 office.executor(),
                 () -> encodeChunks(transfer),
                 link::schedule,
@@ -209,6 +210,7 @@ final class TransferSender {
             encodeChunks(transfer);
         } else {
             machine.enterState(new AwaitingTurn(transfer));
+            delayProbe.sendPingIfDue();
         }
         link.flush();
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which steps of one transfer on one connection need a turn of the {@link TransferScheduler}, and how long they hold
- * it. Every step then waits for the {@link UplinkPacer}. Owned by the link's thread.
+ * it. Before that, the {@link UplinkPacer} admits the transfer. Owned by the link's thread.
  *
  * <p>A step spends <i>credit</i>, which accrues only while the link is not writable, at a rate that a slow link cannot exceed.
  *
@@ -34,9 +34,13 @@ final class TransferThrottle {
     /** Short transfers overtake long ones, but only for a time that is proportional to the long one's size. */
     private static final long DEADLINE_NANOS_PER_ROW = 20_000;
 
+    /** The first steps of a transfer with so few upserts precede the large transfers on the uplink. */
+    private static final long SMALL_UPSERT_COUNT = 32_768;
+
     private final TransferScheduler scheduler;
     private final UplinkPacer pacer;
     private final long deadlineNanos;
+    private final boolean isSmall;
     private final Executor executor;
     private final Runnable grantHandler;
     private final ObjLongConsumer<Runnable> timer;
@@ -44,14 +48,18 @@ final class TransferThrottle {
 
     private long creditBytes;
     private TransferScheduler.@Nullable Request request;
-    private TransferScheduler.@Nullable Request pacerRequest;
+    private TransferScheduler.@Nullable Request admission;
     private long stepCount;
+
+    /** The bytes since the transfer last waited for the pacer. */
+    private long admittedBytes;
 
     /** {@code executor} runs a task on the link's thread, and {@code timer} does so after a delay in nanoseconds. */
     TransferThrottle(
             TransferScheduler scheduler,
             UplinkPacer pacer,
-            long deadlineNanos,
+            long nowNanos,
+            long upsertCount,
             Executor executor,
             Runnable grantHandler,
             ObjLongConsumer<Runnable> timer,
@@ -59,63 +67,75 @@ final class TransferThrottle {
         this.scheduler = scheduler;
         this.pacer = pacer;
         this.executor = executor;
-        this.deadlineNanos = deadlineNanos;
+        // Deletes do not count, because they are small and revoke rows. The losers of a move therefore precede its
+        // gainers.
+        deadlineNanos = nowNanos + upsertCount * DEADLINE_NANOS_PER_ROW;
+        isSmall = upsertCount <= SMALL_UPSERT_COUNT;
         this.grantHandler = grantHandler;
         this.timer = timer;
         this.stepBytes = stepBytes;
         creditBytes = INITIAL_CREDIT_STEP_COUNT * this.stepBytes;
     }
 
-    /** Deletes do not count, because they are small and revoke rows. The losers of a move therefore precede its gainers. */
-    static long computeDeadline(long nowNanos, long upsertCount) {
-        return nowNanos + upsertCount * DEADLINE_NANOS_PER_ROW;
-    }
-
     /** Returns whether the next step may start now. If not, it may start when the grant handler runs. */
     boolean tryStartStep() {
-        if (stepCount++ == 0 || isSlowLink()) {
-            releaseTurn();
-            return tryPassPacer();
+        stepCount++;
+        TransferScheduler.Request previous = admission;
+        admission = new TransferScheduler.Request(
+                isSmall && stepCount <= INITIAL_CREDIT_STEP_COUNT,
+                deadlineNanos,
+                () -> executor.execute(this::onAdmitted));
+        if (pacer.requestAdmission(admission, previous, timer)) {
+            return tryTakeTurn();
         }
-        TransferScheduler.Request previous = request;
-        request = new TransferScheduler.Request(
-                creditBytes > 0, deadlineNanos, () -> executor.execute(this::onTurnGranted));
-        return scheduler.requestTurn(request, previous) && tryPassPacer();
+        admittedBytes = 0;
+        releaseTurn();
+        return false;
     }
 
     boolean isSlowLink() {
         return creditBytes >= SLOW_LINK_CREDIT_STEP_COUNT * stepBytes;
     }
 
-    private void onTurnGranted() {
-        if (tryPassPacer()) {
+    private void onAdmitted() {
+        if (tryTakeTurn()) {
             grantHandler.run();
         }
     }
 
-    private boolean tryPassPacer() {
-        pacerRequest =
-                new TransferScheduler.Request(creditBytes > 0, deadlineNanos, () -> executor.execute(grantHandler));
-        return pacer.requestStep(pacerRequest, timer);
+    private boolean tryTakeTurn() {
+        if (stepCount == 1 || isSlowLink()) {
+            releaseTurn();
+            return true;
+        }
+        TransferScheduler.Request previous = request;
+        request = new TransferScheduler.Request(creditBytes > 0, deadlineNanos, () -> executor.execute(grantHandler));
+        return scheduler.requestTurn(request, previous);
     }
 
     /** Records the end of a step, whose chunks the link is about to write. */
     void onStepEncoded(long byteCount) {
-        pacerRequest = null;
-        pacer.recordStep(byteCount);
+        if (admittedBytes >= INITIAL_CREDIT_STEP_COUNT * stepBytes) {
+            pacer.recordStep(byteCount);
+        }
+        admittedBytes += byteCount;
         // The overdraft is limited so that a link that was fast, or one large row, does not hide a slow link for long.
         creditBytes = Math.max(creditBytes - byteCount, -stepBytes);
-        if (request == null) {
-            return;
+        if (request != null) {
+            runUnlessStepFollows(this::releaseTurn, TURN_TIMEOUT_NANOS);
         }
-        long encodedStepCount = stepCount;
+        runUnlessStepFollows(this::releaseAll, pacer.getTimeoutNanos());
+    }
+
+    private void runUnlessStepFollows(Runnable task, long timeoutNanos) {
+        long currentStepCount = stepCount;
         timer.accept(
                 () -> {
-                    if (stepCount == encodedStepCount) {
-                        releaseTurn();
+                    if (stepCount == currentStepCount) {
+                        task.run();
                     }
                 },
-                TURN_TIMEOUT_NANOS);
+                timeoutNanos);
     }
 
     /** Records that the link is writable again after {@code blockedNanos}. */
@@ -124,12 +144,17 @@ final class TransferThrottle {
                 Math.min(creditBytes + stepBytes * blockedNanos / CREDIT_STEP_NANOS, MAX_CREDIT_STEP_COUNT * stepBytes);
     }
 
-    /** Releases the turn, or leaves the queue. */
-    void releaseTurn() {
-        if (pacerRequest != null) {
-            pacer.cancelStep(pacerRequest);
-            pacerRequest = null;
+    /** Releases the turn and the admission, or leaves their queues. */
+    void releaseAll() {
+        releaseTurn();
+        if (admission != null) {
+            pacer.releaseAdmission(admission, admittedBytes, timer);
+            admission = null;
+            admittedBytes = 0;
         }
+    }
+
+    private void releaseTurn() {
         if (request != null) {
             scheduler.releaseTurn(request);
             request = null;

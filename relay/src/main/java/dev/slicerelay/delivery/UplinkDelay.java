@@ -3,7 +3,7 @@ package dev.slicerelay.delivery;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalDouble;
+import java.util.Optional;
 
 /**
  * Estimates the queueing delay that all connections of a relay share, from the {@link DelayProbe}s of a few that carry no bulk data.
@@ -22,12 +22,19 @@ final class UplinkDelay {
     private final Map<DelayProbe, Measurement> measurements = new HashMap<>();
     private long estimateNanos;
 
+    /** {@code baseNanos} is the typical round trip without a queue. */
+    record Estimate(long baseNanos, long delayNanos) {
+        long getRoundTripNanos() {
+            return baseNanos + delayNanos;
+        }
+    }
+
     /**
      * One probe's latest delay, which is negative before its first answer.
      *
      * @param nanos when its outstanding ping would be answered without a queue, or else when it was answered
      */
-    private record Measurement(long delayNanos, long nanos, boolean isOutstanding) {
+    private record Measurement(long baseNanos, long delayNanos, long nanos, boolean isOutstanding) {
         boolean isExpired(long nowNanos) {
             return nowNanos - nanos > (isOutstanding ? PING_EXPIRY_NANOS : ANSWER_EXPIRY_NANOS);
         }
@@ -39,27 +46,34 @@ final class UplinkDelay {
         }
     }
 
-    /** Records a ping whose answer is due at {@code dueNanos}, or returns false if enough other probes take part. */
-    synchronized boolean tryAddPing(DelayProbe probe, long dueNanos, long nowNanos) {
+    /** Records a ping whose round trip is {@code baseNanos} without a queue, or returns false if enough other probes take part. */
+    synchronized boolean tryAddPing(DelayProbe probe, long baseNanos, long nowNanos) {
         removeExpired(nowNanos);
         Measurement previous = measurements.get(probe);
         if (previous == null && measurements.size() >= MAX_PROBE_COUNT) {
             return false;
         }
-        measurements.put(probe, new Measurement(previous == null ? -1 : previous.delayNanos(), dueNanos, true));
+        measurements.put(
+                probe,
+                new Measurement(baseNanos, previous == null ? -1 : previous.delayNanos(), nowNanos + baseNanos, true));
         return true;
     }
 
     synchronized void recordAnswer(DelayProbe probe, long delayNanos, long nowNanos) {
-        measurements.computeIfPresent(probe, (_, _) -> new Measurement(delayNanos, nowNanos, false));
+        measurements.computeIfPresent(
+                probe, (_, previous) -> new Measurement(previous.baseNanos(), delayNanos, nowNanos, false));
     }
 
     synchronized void removeProbe(DelayProbe probe) {
         measurements.remove(probe);
     }
 
-    /** Returns the delay in seconds, if enough probes have measured it. */
-    synchronized OptionalDouble estimateSeconds(long nowNanos) {
+    synchronized boolean hasEnoughProbes() {
+        return measurements.size() >= MIN_PROBE_COUNT;
+    }
+
+    /** Returns nothing unless enough probes have measured the delay. */
+    synchronized Optional<Estimate> estimateDelay(long nowNanos) {
         removeExpired(nowNanos);
         long[] delays = measurements.values().stream()
                 .mapToLong(measurement -> measurement.getDelayNanos(nowNanos, estimateNanos))
@@ -67,10 +81,14 @@ final class UplinkDelay {
                 .sorted()
                 .toArray();
         if (delays.length < MIN_PROBE_COUNT) {
-            return OptionalDouble.empty();
+            return Optional.empty();
         }
         estimateNanos = delays[delays.length / 4];
-        return OptionalDouble.of(estimateNanos / 1e9);
+        long[] bases = measurements.values().stream()
+                .mapToLong(Measurement::baseNanos)
+                .sorted()
+                .toArray();
+        return Optional.of(new Estimate(bases[bases.length / 2], estimateNanos));
     }
 
     private void removeExpired(long nowNanos) {

@@ -2,52 +2,53 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.delivery.TransferScheduler.Request;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.OptionalDouble;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Admits the steps of all bulk transfers of a relay at the {@link UplinkRate}, in the order of the {@link TransferScheduler}. Small
+ * Admits as many bulk transfers of a relay as the {@link UplinkWindow} allows, in the order of the {@link TransferScheduler}. Small
  * deliveries and heartbeats do not pass through it, and find a short queue in the network. Thread-safe.
+ *
+ * <p>A {@code timer} runs a task after a delay in nanoseconds, also if the caller's session has ended by then.
  */
 final class UplinkPacer {
-    private static final Logger LOG = LoggerFactory.getLogger(UplinkPacer.class);
+    /** A link has about this many steps in flight. */
+    static final int IN_FLIGHT_STEP_COUNT = 3;
 
-    /** The unused rate accumulates for this long, which covers the lateness of timers. */
-    private static final double BURST_SECONDS = 0.01;
+    private static final Logger LOG = LoggerFactory.getLogger(UplinkPacer.class);
+    private static final long ROUND_NANOS = Duration.ofMillis(50).toNanos();
 
     /** The delay is measured for this long after a step. */
     private static final long ACTIVE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private static final long MIN_TIMER_NANOS = Duration.ofMillis(1).toNanos();
+    /** A link that the uplink limits takes a third of a round trip for a step. One that needs this many has another limit. */
+    private static final int TIMEOUT_ROUND_TRIP_COUNT = 4;
 
     private final LongSupplier nanoClock;
-    private final int stepBytes;
+    private final int inFlightBytes;
     private final UplinkDelay delay = new UplinkDelay();
+    private final TransferScheduler admissions = new TransferScheduler(UplinkWindow.INITIAL_TRANSFER_COUNT);
     private volatile long activeUntilNanos;
+    private volatile long roundTripNanos;
 
     // Guarded by this.
-    private final UplinkRate rate = new UplinkRate();
-    private final Queue<Request> waiting = new PriorityQueue<>(Request.ORDER);
-    private double availableBytes;
-    private long refillNanos;
-    private boolean isTimerPending;
+    private final UplinkWindow window;
+    private boolean hasRound;
+    private long probedUntilNanos;
     private long roundStartNanos;
     private long roundByteCount;
-    private boolean wasLimiting;
+    private double bytesPerSecond;
 
     UplinkPacer(LongSupplier nanoClock, int stepBytes) {
         this.nanoClock = nanoClock;
-        this.stepBytes = stepBytes;
-        refillNanos = nanoClock.getAsLong();
-        activeUntilNanos = refillNanos;
-        roundStartNanos = refillNanos;
+        inFlightBytes = IN_FLIGHT_STEP_COUNT * stepBytes;
+        activeUntilNanos = nanoClock.getAsLong();
+        probedUntilNanos = activeUntilNanos;
+        window = new UplinkWindow(inFlightBytes, activeUntilNanos);
     }
 
     UplinkDelay getDelay() {
@@ -58,83 +59,78 @@ final class UplinkPacer {
         return nowNanos - activeUntilNanos < 0;
     }
 
-    /**
-     * Returns true if the step may start now. Otherwise it is queued, and its handler runs once it may.
-     *
-     * @param timer runs a task after a delay in nanoseconds, also if the caller's session has ended by then
-     */
-    boolean requestStep(Request request, ObjLongConsumer<Runnable> timer) {
-        List<Request> granted;
-        synchronized (this) {
-            waiting.add(request);
-            granted = grantSteps(timer);
-        }
-        boolean isGranted = granted.remove(request);
-        granted.forEach(other -> other.grantHandler().run());
-        return isGranted;
-    }
-
-    synchronized void cancelStep(Request request) {
-        waiting.remove(request);
-    }
-
-    /** Replaces the estimate with which a step was admitted by its real size. */
-    synchronized void recordStep(long byteCount) {
-        // One huge row must not stop all other transfers for its whole duration. Its link limits what is in flight.
-        long chargedBytes = Math.min(byteCount, 8L * stepBytes);
-        availableBytes -= (double) (chargedBytes - stepBytes);
-        roundByteCount += chargedBytes;
-    }
-
-    private void onTimer(ObjLongConsumer<Runnable> timer) {
-        List<Request> granted;
-        synchronized (this) {
-            isTimerPending = false;
-            granted = grantSteps(timer);
-        }
-        granted.forEach(request -> request.grantHandler().run());
-    }
-
-    private List<Request> grantSteps(ObjLongConsumer<Runnable> timer) {
+    /** See {@link TransferScheduler#requestTurn}. */
+    boolean requestAdmission(Request request, @Nullable Request previous, ObjLongConsumer<Runnable> timer) {
         long nowNanos = nanoClock.getAsLong();
-        double bytesPerSecond = rate.getBytesPerSecond();
-        availableBytes = Math.min(
-                availableBytes + bytesPerSecond * (nowNanos - refillNanos) / 1e9, bytesPerSecond * BURST_SECONDS);
-        refillNanos = nowNanos;
-        endRoundIfDue(nowNanos);
-
-        List<Request> granted = new ArrayList<>(1);
-        while (availableBytes >= 0 && !waiting.isEmpty()) {
-            granted.add(waiting.remove());
-            availableBytes -= stepBytes;
+        synchronized (this) {
+            activeUntilNanos = nowNanos + ACTIVE_NANOS;
+            if (!hasRound) {
+                hasRound = true;
+                startRound(nowNanos, timer);
+            }
         }
-        wasLimiting |= !waiting.isEmpty();
-        if (!waiting.isEmpty() && !isTimerPending) {
-            isTimerPending = true;
-            long waitNanos = (long) (-availableBytes / rate.getBytesPerSecond() * 1e9);
-            timer.accept(() -> onTimer(timer), Math.clamp(waitNanos, MIN_TIMER_NANOS, UplinkRate.ROUND_NANOS));
-        }
-        return granted;
+        return admissions.requestTurn(request, previous);
     }
 
-    private void endRoundIfDue(long nowNanos) {
-        long roundNanos = nowNanos - roundStartNanos;
-        if (!isActive(nowNanos) || roundNanos >= UplinkRate.ROUND_NANOS) {
-            if (isActive(nowNanos)) {
-                OptionalDouble delaySeconds = delay.estimateSeconds(nowNanos);
-                double sentBytesPerSecond = roundByteCount * 1e9 / roundNanos;
-                rate.endRound(delaySeconds, sentBytesPerSecond, wasLimiting);
-                LOG.trace(
-                        "Uplink delay {} s after {} bytes/s, limited: {}; next rate {} bytes/s",
-                        delaySeconds.orElse(Double.NaN),
-                        (long) sentBytesPerSecond,
-                        wasLimiting,
-                        (long) rate.getBytesPerSecond());
-            }
-            roundStartNanos = nowNanos;
-            roundByteCount = 0;
-            wasLimiting = false;
+    /** Ends an admission, or leaves the queue, once the network can have taken the transfer's last {@code byteCount} bytes. */
+    void releaseAdmission(Request request, long byteCount, ObjLongConsumer<Runnable> timer) {
+        long delayNanos = roundTripNanos * Math.min(byteCount, inFlightBytes) / inFlightBytes;
+        if (delayNanos == 0) {
+            admissions.releaseTurn(request);
+        } else {
+            timer.accept(() -> admissions.releaseTurn(request), delayNanos);
         }
-        activeUntilNanos = nowNanos + ACTIVE_NANOS;
+    }
+
+    /** Returns how long a link that is not writable stays admitted. */
+    long getTimeoutNanos() {
+        return ROUND_NANOS + TIMEOUT_ROUND_TRIP_COUNT * roundTripNanos;
+    }
+
+    /** Records a step of a link whose buffers were already full, so that the network has taken as many bytes. */
+    synchronized void recordStep(long byteCount) {
+        roundByteCount += Math.min(byteCount, inFlightBytes);
+    }
+
+    private void startRound(long nowNanos, ObjLongConsumer<Runnable> timer) {
+        roundStartNanos = nowNanos;
+        roundByteCount = 0;
+        timer.accept(() -> admissions.setTurnCount(endRound(timer)), ROUND_NANOS);
+    }
+
+    /** Returns the number of transfers to admit. */
+    private synchronized int endRound(ObjLongConsumer<Runnable> timer) {
+        long nowNanos = nanoClock.getAsLong();
+        int sendingCount = admissions.getGrantedCount();
+        if (sendingCount == 0 && !isActive(nowNanos)) {
+            hasRound = false;
+            bytesPerSecond = 0;
+            window.restart();
+            return window.getTransferCount();
+        }
+        if (sendingCount > 0) {
+            activeUntilNanos = nowNanos + ACTIVE_NANOS;
+        }
+        bytesPerSecond = (bytesPerSecond + roundByteCount * 1e9 / Math.max(1, nowNanos - roundStartNanos)) / 2;
+        startRound(nowNanos, timer);
+        Optional<UplinkDelay.Estimate> estimate = delay.estimateDelay(nowNanos);
+        if (estimate.isPresent()) {
+            roundTripNanos = estimate.get().getRoundTripNanos();
+            window.adaptSize(estimate.get(), sendingCount, bytesPerSecond, nowNanos);
+            LOG.trace(
+                    "{} with {} transfers at {} bytes/s; next window {}",
+                    estimate.get(),
+                    sendingCount,
+                    (long) bytesPerSecond,
+                    window.getTransferCount());
+        }
+        if (delay.hasEnoughProbes()) {
+            probedUntilNanos = nowNanos + ACTIVE_NANOS;
+        } else if (nowNanos - probedUntilNanos >= 0) {
+            // The waiting connections would be probes if their offices answered pings.
+            roundTripNanos = 0;
+            return Integer.MAX_VALUE;
+        }
+        return window.getTransferCount();
     }
 }

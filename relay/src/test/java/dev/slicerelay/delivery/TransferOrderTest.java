@@ -121,7 +121,8 @@ class TransferOrderTest {
             throttle = new TransferThrottle(
                     scheduler,
                     pacer,
-                    TransferThrottle.computeDeadline(nowNanos, upsertCount),
+                    nowNanos,
+                    upsertCount,
                     task -> timers.add(new Timer(nowNanos, task)),
                     this::sendStep,
                     (task, delayNanos) -> timers.add(new Timer(nowNanos + delayNanos, task)),
@@ -148,7 +149,7 @@ class TransferOrderTest {
             bufferedBytes += (double) byteCount;
             throttle.onStepEncoded(byteCount);
             if (unsentBytes == 0) {
-                throttle.releaseTurn();
+                throttle.releaseAll();
             }
         }
 
