@@ -1,5 +1,6 @@
 package dev.slicerelay.benchmark;
 
+import dev.slicerelay.finvale.OfficeWriteMix;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.LocalDeployment;
 import dev.slicerelay.benchmark.deploy.NodeControl;
@@ -79,10 +80,14 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
             throws Exception {
         try (Workload workload = new Workload(options, dataset, product, nodeControl)) {
             Map<String, Scenario.Evaluation> evaluations = new LinkedHashMap<>();
+            long initialOrderCount = OfficeWriteMix.countOrders(product.getSource());
             for (String name : scenarioNames) {
                 workload.drainDeliveries();
                 if (options.hasLocalWriters()) {
                     nodeControl.applyAction(NodeControl.Action.START_WRITER, options.getProcessOffices());
+                }
+                if (options.getOfficeWriteRate() > 0) {
+                    nodeControl.applyAction(NodeControl.Action.START_OUTBOX_WRITER, options.getProcessOffices());
                 }
                 LOG.info("Running scenario {}", name);
                 int repetitionCount = Collections.frequency(scenarioNames.subList(0, evaluations.size()), name);
@@ -90,10 +95,14 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
                         repetitionCount == 0 ? name : name + "#" + (repetitionCount + 1),
                         Scenarios.findScenario(name).runScenario(workload));
             }
+            nodeControl.applyAction(NodeControl.Action.STOP_OUTBOX_WRITER, options.getProcessOffices());
             workload.drainDeliveries();
             List<MachineReport> machines = collector.collectReports(new RunEnd(workload.chooseOfficesToVerify()));
             Observations observations =
                     new Observations(workload.getRecording(), options.getRunningOffices(), machines);
+            observations
+                    .measureOutboxWrites(Interval.since(0))
+                    .requireOrderCount(OfficeWriteMix.countOrders(product.getSource()) - initialOrderCount);
             ObjectNode result = describeRun(machines).set("setup", setup);
             result.set("localWrites", observations.describeLocalWrites(Interval.since(0)));
             for (Map.Entry<String, Scenario.Evaluation> scenario : evaluations.entrySet()) {

@@ -147,6 +147,10 @@ final class Summary {
                 .collect(Collectors.joining(", "));
         addLine("  cores: " + cores + "; %s changes/s", figures.path("traffic"), "achievedChangesPerSecond");
         addLocalWrites("  local writes", figures);
+        addLine(
+                "  office writes: %s rows/s, decided after median %s s, p99 %s s, maximum %s s; rejected %s",
+                figures.path("officeWrites"),
+                "rowsPerSecond", "medianSeconds", "p99Seconds", "maxSeconds", "rejectedCounts");
     }
 
     private void addLocalWrites(String label, JsonNode figures) {

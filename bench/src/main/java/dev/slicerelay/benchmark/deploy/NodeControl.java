@@ -14,6 +14,10 @@ public interface NodeControl {
         DELETE_DATABASE,
         /** Starts a local writer at each office process that has none. */
         START_WRITER,
+        /** Starts to send writes up from each office process that sends none. */
+        START_OUTBOX_WRITER,
+        /** Stops those writes, and waits until all are decided. */
+        STOP_OUTBOX_WRITER,
         /** Removes the databases of running office processes from the page cache. It needs GNU dd. */
         EVICT_DATABASE,
         ADD_LOCAL_INDEXES,

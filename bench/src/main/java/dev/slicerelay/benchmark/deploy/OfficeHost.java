@@ -1,5 +1,7 @@
 package dev.slicerelay.benchmark.deploy;
 
+import dev.slicerelay.finvale.OfficeWriteMix;
+import dev.slicerelay.benchmark.measure.OutboxWrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.benchmark.measure.ClockOffset;
@@ -45,6 +47,8 @@ public final class OfficeHost implements AutoCloseable {
     private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
     private final Map<Integer, LocalWriter> writers = new ConcurrentHashMap<>();
     private final Queue<LocalWrite> localWrites = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, OutboxWriter> outboxWriters = new ConcurrentHashMap<>();
+    private final Queue<OutboxWrite> outboxWrites = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Database> postgresDatabases = new HashMap<>();
     private final Map<Integer, ChecksumClient> checksumClients = new ConcurrentHashMap<>();
 
@@ -120,6 +124,7 @@ public final class OfficeHost implements AutoCloseable {
     }
 
     public void stopOffices(List<Integer> stoppedOffices) throws Exception {
+        closeAll(outboxWriters, stoppedOffices);
         List<NodeProcess> running = stoppedOffices.stream()
                 .map(processes::remove)
                 .filter(Objects::nonNull)
@@ -156,6 +161,8 @@ public final class OfficeHost implements AutoCloseable {
             case RESTORE_DATABASE -> restoreDatabases(localOffices);
             case DELETE_DATABASE -> deleteDatabases(localOffices);
             case START_WRITER -> forEachProcess(localOffices, this::startWriter);
+            case START_OUTBOX_WRITER -> forEachProcess(localOffices, this::startOutboxWriter);
+            case STOP_OUTBOX_WRITER -> closeAll(outboxWriters, localOffices);
             case EVICT_DATABASE -> forEachProcess(localOffices, this::evictDatabase);
             case ADD_LOCAL_INDEXES -> executeScript(localOffices, "local-indexes.sql");
             case ADD_LOCAL_TRIGGER -> executeScript(localOffices, "local-trigger.sql");
@@ -193,12 +200,24 @@ public final class OfficeHost implements AutoCloseable {
         }
     }
 
+    private void startOutboxWriter(int office) throws SQLException {
+        if (!outboxWriters.containsKey(office)) {
+            Database database = getDatabase(office);
+            OfficeWriteMix mix = new OfficeWriteMix(options.createScale(), office, database, options.getOfficeWriteRate());
+            outboxWriters.put(office, new OutboxWriter(database, mix, outboxWrites::add));
+        }
+    }
+
     private void stopWriters(List<Integer> candidates) throws Exception {
-        List<LocalWriter> running = candidates.stream()
-                .map(writers::remove)
+        closeAll(writers, candidates);
+    }
+
+    private static void closeAll(Map<Integer, ? extends AutoCloseable> byOffice, List<Integer> candidates) throws Exception {
+        List<AutoCloseable> running = candidates.stream()
+                .<AutoCloseable>map(byOffice::remove)
                 .filter(Objects::nonNull)
                 .toList();
-        Parallel.forEach(running, Parallel.CORE_COUNT, LocalWriter::close);
+        Parallel.forEach(running, running.size(), AutoCloseable::close);
     }
 
     private void deleteDatabases(List<Integer> stoppedOffices) throws Exception {
@@ -237,6 +256,7 @@ public final class OfficeHost implements AutoCloseable {
                         readDeliveryLogs(offset),
                         rowCounts,
                         writes,
+                        outboxWrites.stream().map(write -> write.addClockOffset(offset.estimateMicros())).toList(),
                         product.readConnectionMicros()
                                 .mapToObj(micros -> micros + offset.estimateMicros())
                                 .toList());

@@ -110,6 +110,12 @@ public final class Options {
     private boolean hasLocalWriters;
 
     @Option(
+            names = "--office-write-rate",
+            paramLabel = "N",
+            description = "Row writes per second that the whole fleet's offices send up, besides --rate. Default: 0.")
+    private int officeWriteRate;
+
+    @Option(
             names = "--schema-changes",
             paramLabel = "REGEX",
             defaultValue = ".",
@@ -229,6 +235,10 @@ public final class Options {
 
     public boolean hasLocalWriters() {
         return hasLocalWriters || profile.hasLocalWriters();
+    }
+
+    public int getOfficeWriteRate() {
+        return officeWriteRate;
     }
 
     public int getOfflineOfficeCount() {

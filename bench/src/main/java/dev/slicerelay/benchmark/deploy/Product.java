@@ -1,5 +1,6 @@
 package dev.slicerelay.benchmark.deploy;
 
+import dev.slicerelay.finvale.OfficeWriteMix;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.testkit.CommandResult;
@@ -52,7 +53,6 @@ public final class Product implements AutoCloseable {
 
     /** Runs {@code init} with Finvale's rules, and returns its duration in seconds. */
     public double installCapture() throws Exception {
-
         // The launcher builds its checkout on first use.
         getLauncher().runCommand(List.of("--help")).requireSuccess();
         return Figures.measureSeconds(() -> installRules(Dataset.readRules()));
@@ -60,7 +60,8 @@ public final class Product implements AutoCloseable {
 
     /** Passes {@code --allow-removal} only if the build asks for it, because older builds reject that option. */
     public void installRules(String rules) {
-        String file = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), rules)
+        String writeRules = options.getOfficeWriteRate() > 0 ? OfficeWriteMix.prepareSource(source) : "";
+        String file = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), rules + writeRules)
                 .toString();
         CommandResult result = runCommand("init", "--rules", file);
         if (result.exitStatus() == 2 && result.stderr().contains("--allow-removal")) {

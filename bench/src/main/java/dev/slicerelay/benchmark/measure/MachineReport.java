@@ -23,6 +23,7 @@ public record MachineReport(
         Map<Integer, DeliveryLog> deliveries,
         List<Long> verifiedRowCounts,
         List<LocalWrite> localWrites,
+        List<OutboxWrite> outboxWrites,
         List<Long> connectionMicros) {
     public static MachineReport createReport(UsageMonitor monitor, ClockOffset offset, List<String> warnings) {
         String hardware = Parallel.CORE_COUNT + " cores, " + Math.round(getMemoryBytes() / 0x1p30) + " GiB";
@@ -36,6 +37,7 @@ public record MachineReport(
                 Map.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -47,6 +49,7 @@ public record MachineReport(
             Map<Integer, DeliveryLog> deliveryLogs,
             List<Long> rowCounts,
             List<LocalWrite> writes,
+            List<OutboxWrite> sentWrites,
             List<Long> connections) {
         return new MachineReport(
                 name,
@@ -58,6 +61,7 @@ public record MachineReport(
                 deliveryLogs,
                 rowCounts,
                 writes,
+                sentWrites,
                 connections);
     }
 }

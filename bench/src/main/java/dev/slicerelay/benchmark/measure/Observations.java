@@ -61,6 +61,16 @@ public final class Observations {
                                 .orElse(0)));
     }
 
+    /** Returns the writes that offices committed to their outboxes in {@code interval}. */
+    public OutboxStatistics measureOutboxWrites(Interval interval) {
+        return new OutboxStatistics(
+                machines.stream()
+                        .flatMap(machine -> machine.outboxWrites().stream())
+                        .filter(write -> interval.contains(write.commitMicros()))
+                        .toList(),
+                interval);
+    }
+
     /** Returns those of {@code offices} that ran, in one list for each machine that had any. */
     public List<List<Integer>> groupByMachine(List<Integer> offices) {
         return machines.stream()

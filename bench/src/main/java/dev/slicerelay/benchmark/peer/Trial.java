@@ -198,6 +198,6 @@ final class Trial {
                 recording,
                 dataset.getOffices(),
                 List.of(MachineReport.createReport(monitor, ClockOffset.SAME_MACHINE, List.of())
-                        .withOffices(replication.readDeliveryLogs(), List.of(), List.of(), List.of())));
+                        .withOffices(replication.readDeliveryLogs(), List.of(), List.of(), List.of(), List.of())));
     }
 }

@@ -153,6 +153,7 @@ final class LoadScenarios {
         figures.set("lag", observations.measureLag(interval, _ -> true).toJson());
         figures.set("traffic", observations.describeTraffic(interval));
         figures.set("localWrites", observations.describeLocalWrites(interval));
+        figures.set("officeWrites", observations.measureOutboxWrites(interval).toJson());
         return figures.set("usage", observations.describeUsage(interval));
     }
 }

@@ -99,6 +99,7 @@ final class ReassignmentScenario {
         figures.set("traffic", observations.describeTraffic(interval));
         figures.set("usage", observations.describeUsage(interval));
         figures.set("localWrites", observations.describeLocalWrites(interval));
+        figures.set("officeWrites", observations.measureOutboxWrites(interval).toJson());
         observations.groupByMachine(commit.offices()).stream()
                 .mapToDouble(
                         offices -> observations.findPropagation(commit, offices).toSeconds())

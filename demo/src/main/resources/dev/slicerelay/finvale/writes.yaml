@@ -1,0 +1,3 @@
+writes:
+  - {table: sales_order, insert: true}
+  - {table: order_line, insert: true, update: [quantity, updated_at]}
