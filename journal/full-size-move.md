@@ -91,3 +91,17 @@ Comparing ten offices with SQL took 4.0 and 4.7 minutes, although each compariso
 
 Why does the first message take 1.3 to 2.7 s, and what saturates the source at peak load? Both need 400 million rows and the real machine sizes, but no office files.
 So the source and three relays serve 1,500 checksum-only clients on six machines, while the source and a relay are profiled.
+
+Commit bfc15040 ran `peak,reassignment,peak`. The source also logged slow statements, and was profiled during the first peak and the first two moves.
+
+| | Result |
+|---|---|
+| The first move; the other five | 8.6 s; 4.5–6.3 s, without any work at an office |
+| First message at the median gainer | 1.1–1.7 s |
+| Lag, median and p99: at the first peak; at the last | 810 and 2,517 ms; 116 and 224 ms |
+
+- **A relay is short of CPU for the whole move**, with about 24 CPU-s. The closure and the change set take 7 of them, and 1.1 s before the first byte. Of that, 45% is cache
+  misses while each product's union is computed again from all of its prices' sets. Encoding each gainer's own products takes 7, the links 4 and planning 1.6.
+- **The two slowest moves had needless failovers.** 514 and 146 offices left a relay that was not ready, and were planned again elsewhere.
+- **The workload saturates the source, not the relays**, which cost it 0.45 of 8 cores. The run queue was 50 to 100 while the cache was cold. The disk leaves room for only 2 GB of WAL, so a
+  checkpoint starts every 15 to 30 s. A journal read spent 65% of its samples waiting for pages that descheduled writers had locked, and took up to 0.5 s. The settings stay, since 0.3.0 had the same.

@@ -38,6 +38,7 @@ public record MachineCounters(
                 .toList();
         List<long[]> interfaces = Files.readAllLines(Path.of("/proc/net/dev")).stream()
                 .skip(2)
+                .filter(line -> !splitFields(line)[0].equals("lo"))
                 .map(line -> parseNumbers(line, 1))
                 .toList();
         return new MachineCounters(
