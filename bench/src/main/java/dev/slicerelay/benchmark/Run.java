@@ -1,6 +1,5 @@
 package dev.slicerelay.benchmark;
 
-import dev.slicerelay.finvale.OfficeWriteMix;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.LocalDeployment;
 import dev.slicerelay.benchmark.deploy.NodeControl;
@@ -18,6 +17,7 @@ import dev.slicerelay.benchmark.scenario.Scenario;
 import dev.slicerelay.benchmark.scenario.Scenarios;
 import dev.slicerelay.benchmark.scenario.Workload;
 import dev.slicerelay.finvale.Dataset;
+import dev.slicerelay.finvale.OfficeWriteMix;
 import dev.slicerelay.testkit.TemporaryDirectory;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -150,7 +150,11 @@ final class Summary {
         addLine(
                 "  office writes: %s rows/s, decided after median %s s, p99 %s s, maximum %s s; rejected %s",
                 figures.path("officeWrites"),
-                "rowsPerSecond", "medianSeconds", "p99Seconds", "maxSeconds", "rejectedCounts");
+                "rowsPerSecond",
+                "medianSeconds",
+                "p99Seconds",
+                "maxSeconds",
+                "rejectedCounts");
     }
 
     private void addLocalWrites(String label, JsonNode figures) {

@@ -121,12 +121,15 @@ public final class Dataset {
     /** An office that holds the list of another move has half of the products, so it gains only if no other can. */
     private void createMoves() {
         SplittableRandom random = scale.createRandom("moves", 0);
-        List<Integer> offices = new ArrayList<>(getOffices());
+        List<Integer> offices = new ArrayList<>(getOffices().subList(0, scale.getMoverCount()));
         Collections.shuffle(offices, random);
         List<PriceList> movedLists = lists.subList(0, scale.moveCount());
         Set<Integer> allLosers = new HashSet<>();
         for (PriceList list : movedLists) {
-            list.offices().addAll(offices.subList(0, scale.loserCount()));
+            offices.stream()
+                    .filter(office -> !scale.isChain() || isInHomeRegions(list, office))
+                    .limit(scale.loserCount())
+                    .forEach(list.offices()::add);
             allLosers.addAll(list.offices());
             Collections.rotate(offices, scale.loserCount());
         }
@@ -141,10 +144,16 @@ public final class Dataset {
         }
     }
 
-    /** Draws lists by popularity until the office holds more than 1% of the rows, and the scale's minimum. */
+    /** Each moved list of a chain starts in another pair of regions. */
+    private static boolean isInHomeRegions(PriceList list, int office) {
+        int pairIndex = (Scale.getRegion(office, Scale.CHAIN_REGION_COUNT) - 1) / 2;
+        return pairIndex == list.id() % (Scale.CHAIN_REGION_COUNT / 2);
+    }
+
+    /** Draws lists by popularity until the office holds more than the scale's minimum of rows. */
     private void assignLists(int office) {
         SplittableRandom random = scale.createRandom("assignments", office);
-        double targetRowCount = 1.05 * Math.max(scale.rowCount() / 100, scale.getMinimumOfficeRowCount());
+        double targetRowCount = 1.05 * scale.getMinimumOfficeRowCount();
         List<PriceList> candidates = new ArrayList<>(getRegularLists());
         long priceCount = 0;
         double absentProductFraction = 1;

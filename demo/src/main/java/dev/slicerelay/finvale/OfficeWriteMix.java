@@ -10,7 +10,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /** Draws the writes that one office sends to head office: new orders, and amendments of its order lines. */
 public final class OfficeWriteMix {
@@ -31,16 +30,20 @@ public final class OfficeWriteMix {
     /** The value of the outbox's {@code operations}, and the number of rows that it changes. */
     public record Write(String operations, int rowCount, boolean isOrder) {}
 
-    /** Samples the keys from the office's loaded {@code database}. {@code fleetRowRate} is in row writes per second. */
-    public OfficeWriteMix(Scale scale, int office, Database database, int fleetRowRate) {
+    /**
+     * Samples the keys from the office's loaded {@code database}. {@code writingOffices} share {@code totalRowRate} row
+     * writes per second.
+     */
+    public OfficeWriteMix(Scale scale, int office, Database database, List<Integer> writingOffices, int totalRowRate) {
         random = scale.createRandom("office writes", office);
-        double weightSum = IntStream.rangeClosed(1, scale.officeCount())
+        double weightSum = writingOffices.stream()
                 .mapToDouble(OfficeWriteMix::computeWeight)
                 .sum();
-        double rowRate = fleetRowRate * scale.getOfficeFraction() * computeWeight(office) / weightSum;
+        double rowRate = totalRowRate * computeWeight(office) / weightSum;
         meanIntervalNanos = 1e9 * MEAN_ROW_COUNT / rowRate;
         customerIds = database.queryRows("SELECT id FROM customer LIMIT " + SAMPLE_SIZE);
-        productIds = database.queryRows("SELECT product_id FROM order_line WHERE id > 0 ORDER BY id LIMIT " + SAMPLE_SIZE);
+        productIds =
+                database.queryRows("SELECT product_id FROM order_line WHERE id > 0 ORDER BY id LIMIT " + SAMPLE_SIZE);
         orderLineIds = database.queryRows("SELECT id FROM order_line WHERE id > 0 ORDER BY id LIMIT " + SAMPLE_SIZE);
     }
 
@@ -67,7 +70,8 @@ public final class OfficeWriteMix {
     public Write drawWrite() {
         int rowCount = 1 + random.nextInt(MAXIMUM_ROW_COUNT);
         boolean isOrder = random.nextInt(100) < ORDER_PERCENT || orderLineIds.size() < rowCount;
-        ArrayNode operations = isOrder ? createOrder(productIds.isEmpty() ? 0 : rowCount - 1) : createAmendment(rowCount);
+        ArrayNode operations =
+                isOrder ? createOrder(productIds.isEmpty() ? 0 : rowCount - 1) : createAmendment(rowCount);
         return new Write(operations.toString(), operations.size(), isOrder);
     }
 
@@ -84,7 +88,8 @@ public final class OfficeWriteMix {
                 .put("ordered_on", LocalDate.now(ZoneOffset.UTC).toString())
                 .put("updated_at", Instant.now().toString());
         for (int line = 0; line < lineCount; line++) {
-            ObjectNode values = operations.addObject().put("insert", "order_line").putObject("values");
+            ObjectNode values =
+                    operations.addObject().put("insert", "order_line").putObject("values");
             values.putObject("sales_order_id").put("from", 0).put("column", "id");
             putQuantity(values.put("product_id", drawId(productIds)).put("unit_price", drawAmount(300)));
         }
@@ -103,7 +108,8 @@ public final class OfficeWriteMix {
     }
 
     private void putQuantity(ObjectNode values) {
-        values.put("quantity", 1 + random.nextInt(24)).put("updated_at", Instant.now().toString());
+        values.put("quantity", 1 + random.nextInt(24))
+                .put("updated_at", Instant.now().toString());
     }
 
     private long drawId(List<String> ids) {

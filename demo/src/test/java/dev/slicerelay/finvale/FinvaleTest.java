@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,7 +35,7 @@ class FinvaleTest {
     @Test
     void sampleGivesEachOfficeItsRowsOfTheWholeFleet() {
         Dataset fleet = new Dataset(new Scale(1, 400_000_000, 1500, 3, 300_000, 200, 40));
-        Dataset sample = new Dataset(new Scale(1, 400_000_000, 50, 3, 300_000, 30, 6, 1500));
+        Dataset sample = new Dataset(new Scale(1, 400_000_000, 50, 3, 300_000, 30, 6, 1500, false));
 
         assertThat(sample.getTotalRowCount()).isLessThan(fleet.getTotalRowCount() / 5);
         assertThat(sample.getRowCount("product")).isEqualTo(fleet.getRowCount("product"));
@@ -43,6 +44,32 @@ class FinvaleTest {
                 .allSatisfy(office -> assertThat(findFirstPriceIds(sample, office))
                         .isNotEmpty()
                         .isEqualTo(findFirstPriceIds(fleet, office)));
+    }
+
+    @Test
+    void chainMovesAListFromTwoRegionsIntoAll() {
+        Dataset dataset = new Dataset(new Scale(1, 400_000_000, 20_000, 5, 300_000, 2700, 530, 20_000, true));
+
+        assertThat(dataset.getTotalRowCount()).isBetween(396_000_000L, 404_000_000L);
+        assertThat(dataset.getMoves()).allSatisfy(move -> {
+            assertThat(move.gainers()).hasSize(2700).allMatch(office -> office <= 4000);
+            assertThat(move.losers()).hasSize(530).allMatch(office -> office <= 4000);
+            assertThat(countRegions(move.gainers())).isEqualTo(Scale.CHAIN_REGION_COUNT);
+            assertThat(countRegions(move.losers())).isEqualTo(2);
+        });
+        long[] priceCounts = new long[20_000];
+        dataset.getRegularLists()
+                .forEach(list -> list.offices().forEach(office -> priceCounts[office - 1] += list.priceCount()));
+        // Nearly every price brings a product.
+        assertThat(Arrays.stream(priceCounts).min().orElseThrow()).isGreaterThan(95_000);
+        assertThat(Arrays.stream(priceCounts).max().orElseThrow()).isLessThan(210_000);
+    }
+
+    private static long countRegions(List<Integer> offices) {
+        return offices.stream()
+                .map(office -> Scale.getRegion(office, Scale.CHAIN_REGION_COUNT))
+                .distinct()
+                .count();
     }
 
     private static List<Long> findFirstPriceIds(Dataset dataset, int office) {

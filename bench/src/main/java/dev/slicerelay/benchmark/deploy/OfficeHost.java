@@ -1,7 +1,5 @@
 package dev.slicerelay.benchmark.deploy;
 
-import dev.slicerelay.finvale.OfficeWriteMix;
-import dev.slicerelay.benchmark.measure.OutboxWrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.benchmark.measure.ClockOffset;
@@ -9,8 +7,10 @@ import dev.slicerelay.benchmark.measure.DeliveryLog;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.LocalWrite;
 import dev.slicerelay.benchmark.measure.MachineReport;
+import dev.slicerelay.benchmark.measure.OutboxWrite;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Dataset;
+import dev.slicerelay.finvale.OfficeWriteMix;
 import dev.slicerelay.finvale.Parallel;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
@@ -203,7 +203,8 @@ public final class OfficeHost implements AutoCloseable {
     private void startOutboxWriter(int office) throws SQLException {
         if (!outboxWriters.containsKey(office)) {
             Database database = getDatabase(office);
-            OfficeWriteMix mix = new OfficeWriteMix(options.createScale(), office, database, options.getOfficeWriteRate());
+            OfficeWriteMix mix = new OfficeWriteMix(
+                    options.createScale(), office, database, options.getProcessOffices(), options.getOfficeWriteRate());
             outboxWriters.put(office, new OutboxWriter(database, mix, outboxWrites::add));
         }
     }
@@ -212,7 +213,8 @@ public final class OfficeHost implements AutoCloseable {
         closeAll(writers, candidates);
     }
 
-    private static void closeAll(Map<Integer, ? extends AutoCloseable> byOffice, List<Integer> candidates) throws Exception {
+    private static void closeAll(Map<Integer, ? extends AutoCloseable> byOffice, List<Integer> candidates)
+            throws Exception {
         List<AutoCloseable> running = candidates.stream()
                 .<AutoCloseable>map(byOffice::remove)
                 .filter(Objects::nonNull)
@@ -256,7 +258,9 @@ public final class OfficeHost implements AutoCloseable {
                         readDeliveryLogs(offset),
                         rowCounts,
                         writes,
-                        outboxWrites.stream().map(write -> write.addClockOffset(offset.estimateMicros())).toList(),
+                        outboxWrites.stream()
+                                .map(write -> write.addClockOffset(offset.estimateMicros()))
+                                .toList(),
                         product.readConnectionMicros()
                                 .mapToObj(micros -> micros + offset.estimateMicros())
                                 .toList());

@@ -57,8 +57,8 @@ public final class Options {
             names = "--loaded-offices",
             paramLabel = "N",
             description = "Offices that get a first load. The other checksum-only clients start at the current"
-                    + " position, and are not verified. Default: all.")
-    private int loadedOfficeCount = Integer.MAX_VALUE;
+                    + " position, and are not verified.")
+    private @Nullable Integer loadedOfficeCount;
 
     @Option(
             names = "--relays",
@@ -112,8 +112,14 @@ public final class Options {
     @Option(
             names = "--office-write-rate",
             paramLabel = "N",
-            description = "Row writes per second that the whole fleet's offices send up, besides --rate. Default: 0.")
-    private int officeWriteRate;
+            description = "Row writes per second that the office processes send up in all, besides --rate.")
+    private @Nullable Integer officeWriteRate;
+
+    @Option(
+            names = "--regions",
+            paramLabel = "N",
+            description = "Regions whose offices follow edges. With 0, they follow the relays.")
+    private @Nullable Integer regionCount;
 
     @Option(
             names = "--schema-changes",
@@ -181,7 +187,8 @@ public final class Options {
                 requireNonNullElse(movedPriceCount, profile.scale.movedPriceCount()),
                 requireNonNullElse(gainerCount, profile.scale.gainerCount()),
                 requireNonNullElse(loserCount, profile.scale.loserCount()),
-                profile.scale.isSample() ? profile.scale.fleetOfficeCount() : scaleOfficeCount);
+                profile.scale.isSample() ? profile.scale.fleetOfficeCount() : scaleOfficeCount,
+                profile.scale.isChain());
     }
 
     public PeakLoad.Settings createLoadSettings(int maximumRowCount) {
@@ -209,7 +216,9 @@ public final class Options {
 
     /** Returns the running offices that get a first load. */
     public List<Integer> getLoadedOffices() {
-        return getRunningOffices().stream().limit(loadedOfficeCount).toList();
+        return getRunningOffices().stream()
+                .limit(requireNonNullElse(loadedOfficeCount, profile.getLoadedOfficeCount()))
+                .toList();
     }
 
     public int getRelayCount() {
@@ -238,7 +247,11 @@ public final class Options {
     }
 
     public int getOfficeWriteRate() {
-        return officeWriteRate;
+        return requireNonNullElse(officeWriteRate, profile.getOfficeWriteRate());
+    }
+
+    public int getRegionCount() {
+        return requireNonNullElse(regionCount, profile.getRegionCount());
     }
 
     public int getOfflineOfficeCount() {

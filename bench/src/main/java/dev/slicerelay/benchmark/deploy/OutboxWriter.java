@@ -1,6 +1,5 @@
 package dev.slicerelay.benchmark.deploy;
 
-import java.sql.PreparedStatement;
 import dev.slicerelay.benchmark.measure.OutboxWrite;
 import dev.slicerelay.benchmark.measure.PeriodicTask;
 import dev.slicerelay.finvale.OfficeWriteMix;
@@ -9,6 +8,7 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.Queries;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +51,8 @@ final class OutboxWriter implements AutoCloseable {
         for (; !stopped && dueNanos - System.nanoTime() <= 0; dueNanos += mix.drawIntervalNanos()) {
             String writeId = UUID.randomUUID().toString();
             OfficeWriteMix.Write write = mix.drawWrite();
-            try (PreparedStatement insert = connection.prepareStatement("INSERT INTO slicerelay_outbox (write_id, operations) VALUES (?, ?)")) {
+            try (PreparedStatement insert =
+                    connection.prepareStatement("INSERT INTO slicerelay_outbox (write_id, operations) VALUES (?, ?)")) {
                 insert.setString(1, writeId);
                 insert.setString(2, write.operations());
                 insert.execute();
@@ -62,7 +63,8 @@ final class OutboxWriter implements AutoCloseable {
 
     private boolean hasNewCommit() throws SQLException {
         long previousVersion = dataVersion;
-        dataVersion = Queries.queryRows(connection, "PRAGMA data_version", row -> row.getLong(1)).getFirst();
+        dataVersion = Queries.queryRows(connection, "PRAGMA data_version", row -> row.getLong(1))
+                .getFirst();
         return dataVersion != previousVersion;
     }
 
@@ -82,7 +84,9 @@ final class OutboxWriter implements AutoCloseable {
                     Transaction.readClockMicros() - pending.commitMicros(),
                     pending.write().rowCount(),
                     pending.write().isOrder(),
-                    decisions.getFirst().isApplied() ? null : decisions.getFirst().reason()));
+                    decisions.getFirst().isApplied()
+                            ? null
+                            : decisions.getFirst().reason()));
         }
     }
 
@@ -92,7 +96,8 @@ final class OutboxWriter implements AutoCloseable {
         synchronized (this) {
             stopped = true;
         }
-        try (connection; task) {
+        try (connection;
+                task) {
             Polling.waitUntil("every write of the office is decided", DECISION_TIMEOUT, pendingWrites::isEmpty);
         }
     }

@@ -1,8 +1,8 @@
 package dev.slicerelay.benchmark.deploy;
 
-import dev.slicerelay.finvale.OfficeWriteMix;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.finvale.Dataset;
+import dev.slicerelay.finvale.OfficeWriteMix;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;

@@ -11,8 +11,9 @@ public enum Profile {
     FLEET(new Scale(1, 30_000_000, 1500, 3, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
     LARGE_FLEET(new Scale(1, 150_000_000, 1500, 3, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
     FULL_DATA(new Scale(1, 400_000_000, 1500, 3, 300_000, 200, 40), 50, 12_000, 30),
-    FULL_SLICES(new Scale(1, 400_000_000, 48, 6, 300_000, 30, 6, 1500), Integer.MAX_VALUE, 12_000, 12),
-    FULL_FLEET(new Scale(1, 400_000_000, 1500, 6, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30);
+    FULL_SLICES(new Scale(1, 400_000_000, 48, 6, 300_000, 30, 6, 1500, false), Integer.MAX_VALUE, 12_000, 12),
+    FULL_FLEET(new Scale(1, 400_000_000, 1500, 6, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
+    CHAIN(new Scale(1, 400_000_000, 20_000, 5, 300_000, 2700, 530, 20_000, true), 4000, 6000, 30);
 
     @SuppressWarnings("ImmutableEnumChecker") // A record of primitives.
     final Scale scale;
@@ -29,19 +30,37 @@ public enum Profile {
     }
 
     public boolean requiresSeveralMachines() {
-        return this == FLEET || this == LARGE_FLEET || this == FULL_FLEET;
+        return this == FLEET || this == LARGE_FLEET || this == FULL_FLEET || this == CHAIN;
     }
 
     public int getOfficeMachineCount() {
         return switch (this) {
-            case FULL_FLEET -> 50;
+            case FULL_FLEET, CHAIN -> 50;
             case LARGE_FLEET -> 40;
             default -> 8;
         };
     }
 
     boolean hasLocalWriters() {
-        return this == FULL_SLICES || this == FULL_FLEET;
+        return hasFullData();
+    }
+
+    /** Half of a chain's changes come from its offices. */
+    int getOfficeWriteRate() {
+        return this == CHAIN ? changeRate : 0;
+    }
+
+    int getRegionCount() {
+        return this == CHAIN ? Scale.CHAIN_REGION_COUNT : 0;
+    }
+
+    /** In a chain, each office machine also loads one checksum-only client. */
+    int getLoadedOfficeCount() {
+        return this == CHAIN ? processOfficeCount + getOfficeMachineCount() : Integer.MAX_VALUE;
+    }
+
+    private boolean hasFullData() {
+        return this == FULL_SLICES || this == FULL_FLEET || this == CHAIN;
     }
 
     /** Whether the offices' files leave the page cache before each move. */
@@ -51,12 +70,12 @@ public enum Profile {
 
     /** The number of random offices to compare with SQL, besides gainers and losers. */
     int getVerifiedOfficeCount() {
-        return this == FULL_SLICES || this == FULL_FLEET ? 4 : 50;
+        return hasFullData() ? 4 : 50;
     }
 
     /** The larger sources leave little of their disk for WAL. */
     String getMaxWalSize() {
-        return this == LARGE_FLEET || this == FULL_SLICES || this == FULL_FLEET ? "2GB" : "6GB";
+        return this == LARGE_FLEET || hasFullData() ? "2GB" : "6GB";
     }
 
     @Override

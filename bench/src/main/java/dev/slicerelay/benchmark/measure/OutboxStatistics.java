@@ -23,10 +23,12 @@ public record OutboxStatistics(List<OutboxWrite> writes, Interval interval) {
         if (writes.isEmpty()) {
             return figures;
         }
-        long[] sortedMicros = writes.stream().mapToLong(OutboxWrite::decisionMicros).sorted().toArray();
+        long[] sortedMicros =
+                writes.stream().mapToLong(OutboxWrite::decisionMicros).sorted().toArray();
         return figures.put(
                         "rowsPerSecond",
-                        Math.round(writes.stream().mapToLong(OutboxWrite::rowCount).sum() / interval.toSeconds()))
+                        Math.round(
+                                writes.stream().mapToLong(OutboxWrite::rowCount).sum() / interval.toSeconds()))
                 .put("medianSeconds", Figures.toSeconds(sortedMicros[sortedMicros.length / 2]))
                 .put("p99Seconds", Figures.toSeconds(sortedMicros[(int) (sortedMicros.length * 0.99)]))
                 .put("maxSeconds", Figures.toSeconds(sortedMicros[sortedMicros.length - 1]))

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record OutboxWrite(
-        long commitMicros, long decisionMicros, int rowCount, boolean isOrder, @Nullable String rejectionReason) {
+        long commitMicros,
+        long decisionMicros,
+        int rowCount,
+        boolean isOrder,
+        @Nullable String rejectionReason) {
     public OutboxWrite addClockOffset(long offsetMicros) {
         return new OutboxWrite(commitMicros + offsetMicros, decisionMicros, rowCount, isOrder, rejectionReason);
     }
