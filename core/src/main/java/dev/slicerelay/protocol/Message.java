@@ -29,7 +29,7 @@ public sealed interface Message {
     int MIN_VERSION = Version4Adapter.VERSION;
 
     /** A group of messages that has a file of its own. */
-    sealed interface Group extends Message permits AccessMessage {}
+    sealed interface Group extends Message permits FeedMessage, AccessMessage {}
 
     /**
      * Opens an office's session.

@@ -119,6 +119,7 @@ public final class MessageCodec {
                         AccessFormats.FORMATS,
                         ConnectionFormats.FORMATS,
                         DeliveryFormats.FORMATS,
+                        FeedFormats.FORMATS,
                         ReportFormats.FORMATS,
                         WriteFormats.FORMATS,
                         ComparisonFormats.FORMATS)

@@ -191,6 +191,9 @@ class CodecTest {
                 new Message.Rejection(Message.Rejection.Reason.FOREIGN_HISTORY, "detail"),
                 new Message.Heartbeat(random.nextBoolean()),
                 new Message.Ping(),
+                new FeedMessage.Subscribe(new byte[] {(byte) random.nextInt()}),
+                new FeedMessage.Data(new byte[] {(byte) random.nextInt()}, random.nextBoolean()),
+                new FeedMessage.Poll(random.nextLong(), random.nextLong()),
                 new Message.NewToken("token"));
     }
 

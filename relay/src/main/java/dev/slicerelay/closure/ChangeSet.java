@@ -297,7 +297,11 @@ public final class ChangeSet {
         }
     }
 
-    private long getMap(int kind, int block) {
+    SlotMaps getMaps() {
+        return maps;
+    }
+
+    long getMap(int kind, int block) {
         return descriptors[block * DESCRIPTOR_LENGTH + kind];
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's copy of the captured tables, with the office set of every row.
@@ -88,7 +90,8 @@ public final class SliceStore extends TableStore {
         Optional<SliceStore> sliceStore = Optional.empty();
         try {
             sliceStore = resources
-                    .restore(saved -> hasSameOffices(SavedDefinition.readDefinition(new ByteReader(saved)), definition))
+                    .restore(saved -> !AssignedStore.isOwnState(saved)
+                            && hasSameOffices(SavedDefinition.readDefinition(new ByteReader(saved)), definition))
                     .flatMap(saved -> restoreSliceStore(resources, new ByteReader(saved), definition));
             return sliceStore;
         } finally {
@@ -363,6 +366,16 @@ public final class SliceStore extends TableStore {
     @Override
     public Map<String, Integer> getOfficeSlots() {
         return offices.getSlots();
+    }
+
+    @Override
+    public boolean servesOffice(String officeId) {
+        return true;
+    }
+
+    @Override
+    public @Nullable CaseFolding getOfficeIdFolding() {
+        return getDefinition().getOfficeIdColumn().caseFolding();
     }
 
     @Override

@@ -48,6 +48,9 @@ public interface Slices {
     /** Returns the result of {@link #findOfficeSlot} for each office. */
     Map<String, Integer> getOfficeSlots();
 
+    /** Returns false if the store lacks the office's slice, as an edge's does for another region. It may be called at any time. */
+    boolean servesOffice(String officeId);
+
     /** Returns the exclusive upper bound of the allocated slots. */
     int getSlotLimit();
 

@@ -58,6 +58,7 @@ final class StoredTable {
     private final List<WriteGroup> queuedGroups = new ArrayList<>();
 
     private int queuedWriteCount;
+    private boolean hasNumberedWrites;
 
     StoredTable(Region region, Table table, StoreResources resources) {
         this.table = table;
@@ -77,6 +78,15 @@ final class StoredTable {
         partitions = memory.createPackedArray();
 
         changes = new TableChanges(resources);
+    }
+
+    /** Declares that the writes to a table with a synthetic key already have their copy numbers. */
+    void disableCopyNumbering() {
+        hasNumberedWrites = true;
+    }
+
+    private boolean numbersCopies() {
+        return table.hasSyntheticKey() && !hasNumberedWrites;
     }
 
     int getRowLimit() {
@@ -100,7 +110,7 @@ final class StoredTable {
     }
 
     void loadRows(int partition, List<byte[]> images) {
-        if (table.hasSyntheticKey()) {
+        if (numbersCopies()) {
             loadCopies(partition, images);
             return;
         }
@@ -121,7 +131,7 @@ final class StoredTable {
     }
 
     void finishLoad() {
-        if (!table.hasSyntheticKey()) {
+        if (!numbersCopies()) {
             index.finishLoad();
         }
     }
@@ -161,7 +171,7 @@ final class StoredTable {
 
     /** Returns the queued writes that can be compared before any is applied. The key of a copy depends on the earlier writes. */
     List<WriteGroup> getComparableGroups() {
-        return table.hasSyntheticKey() ? List.of() : queuedGroups;
+        return numbersCopies() ? List.of() : queuedGroups;
     }
 
     int getQueuedWriteCount() {
@@ -170,7 +180,7 @@ final class StoredTable {
 
     /** {@code linkedColumns} are those that the key graph reads. */
     void applyQueuedWrites(int[] linkedColumns, Prefetcher prefetcher) {
-        if (table.hasSyntheticKey()) {
+        if (numbersCopies()) {
             queuedGroups.forEach(group -> writeCopies(group.writes));
         } else {
             applyKeyedWrites(linkedColumns, prefetcher);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +107,12 @@ final class TableGraph {
         setSliceRegion(layer.region);
     }
 
-    private void setSliceRegion(Region layerRegion) {
+    /** Returns the regions of a published table's rows and slices. */
+    Stream<Region> streamRegions() {
+        return Stream.of(region, requireNonNull(sliceRegion));
+    }
+
+    void setSliceRegion(Region layerRegion) {
         sliceRegion = layerRegion;
         rows.sliceSets = Layer.getSetsByRow(layerRegion);
     }

@@ -1,9 +1,11 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.store.StoreResources;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.OfficeSets;
@@ -12,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,9 @@ public abstract class TableStore implements Slices, AutoCloseable {
 
     /** Frees the temporary files of an unfinished batch. */
     abstract void closeTables();
+
+    /** Returns how the source compares office ids, or null if it compares them exactly. */
+    public abstract @Nullable CaseFolding getOfficeIdFolding();
 
     /** Reads the stored rows that the batch's first writes need, before the readers are excluded. */
     public abstract void readQueuedRows();
@@ -187,6 +193,29 @@ public abstract class TableStore implements Slices, AutoCloseable {
             scan.scanRows(fromRow, endRow);
         } else {
             scan.scanRange(fromRow, endRow, index);
+        }
+    }
+
+    /** As {@link #scanRows}, for the rows whose set passes {@code setFilter}, which must reject the empty set. */
+    public final void scanSets(
+            int table, int fromRow, int toRow, IntPredicate setFilter, long changedAfter, RowConsumer consumer) {
+        StoredTable rows = getCommittedTable(table).rows;
+        int endRow = Math.min(toRow, rows.getRowLimit());
+        int endBlock = Math.ceilDiv(endRow, 1 << StoredTable.BLOCK_SHIFT);
+        int groupLength = changedAfter < 0 ? PackedArray.PAGE_LENGTH : 1 << StoredTable.BLOCK_SHIFT;
+        int[] sets = new int[groupLength];
+        for (int row = fromRow; row < endRow; ) {
+            if (changedAfter >= 0) {
+                int block = rows.findChangedBlock(row >> StoredTable.BLOCK_SHIFT, endBlock, changedAfter);
+                row = (int) Math.clamp((long) block << StoredTable.BLOCK_SHIFT, (long) row, endRow);
+            }
+            int rowCount = Math.min(endRow - row, groupLength - row % groupLength);
+            rows.sliceSets.copyInts(row, rowCount, sets);
+            for (int offset = 0; offset < rowCount; offset++, row++) {
+                if (setFilter.test(sets[offset])) {
+                    consumer.accept(row, rows.index.getAddress(row));
+                }
+            }
         }
     }
 

@@ -76,6 +76,18 @@ public final class DeliveryHub implements SessionAcceptor {
                 .forEach(session -> session.terminate(reason, detail));
     }
 
+    /** Ends the sessions of the offices that have left an edge. The writer calls it before it lets readers see that batch. */
+    public void endUnservedSessions(Ledger ledger) {
+        Stream.of(sessions, suspendedSessions, supersededSessions)
+                .flatMap(registry -> registry.values().stream())
+                .forEach(session -> session.endIfUnserved(ledger));
+    }
+
+    /** Lets the hub admit offices while it gets no confirmation, as an edge must that has lost its relays. */
+    public void allowUnconfirmedAdmission() {
+        readiness.allowUnconfirmedAdmission();
+    }
+
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
     public void confirmCurrent(long asOfNanos, History history) {
         Readiness.Confirmation previous = readiness.getConfirmation();

@@ -2,6 +2,7 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.model.Position;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -12,7 +13,11 @@ final class Readiness {
     /** How long after its last confirmation from the source a relay reports that it is not ready. */
     private static final long READY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** How long after its last confirmation an edge still starts a first load. */
+    private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private final LongSupplier nanoClock;
+    private volatile boolean admitsUnconfirmed;
     /** The ledger whose first batch may still be unpublished. */
     private volatile @Nullable Ledger attachedLedger;
 
@@ -53,6 +58,27 @@ final class Readiness {
             }
             confirmation = new Confirmation(current, asOfNanos, history);
         }
+    }
+
+    void allowUnconfirmedAdmission() {
+        admitsUnconfirmed = true;
+    }
+
+    /** Returns whether this is an edge that has lost its relays, and so cannot wait for another confirmation. */
+    boolean isDisconnectedEdge() {
+        return admitsUnconfirmed && !isReady();
+    }
+
+    /**
+     * Returns whether an office at {@code position} can be served without a further confirmation. An unknown or a later position
+     * may be the source's present one, so the office would move back.
+     */
+    boolean canServeUnconfirmed(Confirmation latest, Position position) {
+        return position.equals(Position.NONE)
+                ? nanoClock.getAsLong() - latest.asOfNanos() < LOAD_TIMEOUT_NANOS
+                : latest.history().containsPosition(position)
+                        && latest.ledger().matchesPosition(position)
+                        && position.horizon() <= latest.ledger().getHead().horizon();
     }
 
     boolean isReady() {

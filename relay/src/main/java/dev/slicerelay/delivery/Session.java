@@ -210,9 +210,25 @@ final class Session implements Link.Listener {
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         if (confirmation == null || nanoClock.getAsLong() - connectedNanos > ADMISSION_TIMEOUT_NANOS) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay is not current with the source");
-        } else if (confirmation.asOfNanos() - connectedNanos <= 0 || !tryAdmitOffice(confirmation)) {
+            return;
+        }
+        boolean isConfirmed = confirmation.asOfNanos() - connectedNanos > 0;
+        boolean isDisconnected = !isConfirmed && readiness.isDisconnectedEdge();
+        if (isDisconnected
+                && !readiness.canServeUnconfirmed(confirmation, hello.report().position())) {
+            rejectOffice(Rejection.Reason.UNAVAILABLE, "the edge is not current with its relays");
+        } else if (!(isConfirmed || isDisconnected) || !tryAdmitOffice(confirmation)) {
             executor.scheduleTask(this::admitOffice, ADMISSION_RETRY_NANOS);
         }
+    }
+
+    /** Ends the session if {@code ledger} lacks the office's slice, and returns whether it does. Any thread may call it. */
+    boolean endIfUnserved(Ledger ledger) {
+        boolean isUnserved = !ledger.servesOffice(hello.officeId());
+        if (isUnserved) {
+            terminate(Rejection.Reason.UNAVAILABLE, "the edge does not hold the rows of office " + hello.officeId());
+        }
+        return isUnserved;
     }
 
     /** Welcomes or rejects the office, or returns false if that cannot be decided yet. */
@@ -232,6 +248,9 @@ final class Session implements Link.Listener {
         OptionalInt slot = inHistory && position.horizon() > ledger.getHead().horizon()
                 ? OptionalInt.empty()
                 : ledger.tryFindSlot(hello.officeId());
+        if (slot.isPresent() && endIfUnserved(ledger)) {
+            return true;
+        }
         if (slot.isEmpty()
                 || ledger.hasSuccessor()
                 || (grant.scope() == Grant.Scope.ABSENT && slot.getAsInt() != Slices.NOT_FOUND)) {

@@ -1,5 +1,7 @@
 package dev.slicerelay.keys;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.KeyFormat;
@@ -188,7 +190,7 @@ public final class KeyLog implements AutoCloseable {
                 sequence);
     }
 
-    private <T> List<T> queryRows(String sql, RowMapper<T> mapper, Object... parameters) {
+    <T> List<T> queryRows(String sql, RowMapper<T> mapper, Object... parameters) {
         synchronized (readerLock) {
             if (isClosed) {
                 throw new IllegalStateException("the log of key changes is closed");
@@ -268,6 +270,36 @@ public final class KeyLog implements AutoCloseable {
         }
     }
 
+    /** Appends the changes of another log, in the order of their horizons. {@code position} is that of the batch that has them. */
+    public void importChanges(List<KeyChange> changes, Position position) {
+        for (KeyChange change : changes) {
+            beginBatch(
+                    new Position(0, change.startHorizon(), 0),
+                    new Position(0, change.horizon(), position.createdMicros()));
+            switch (change) {
+                case KeyChange.Row row
+                when row.isMigration() -> addMigratedKey(row.tableId(), row.key(), requireNonNull(row.previousKey()));
+                case KeyChange.Row row -> addUpdate(row.tableId(), row.key(), row.previousKey());
+                case LoggedMigration migration ->
+                    addMigration(
+                            migration.tableId(), migration.previousFormat(), migration.format(), migration.outcome());
+            }
+        }
+        commitBatch();
+    }
+
+    /** States that the migrations up to {@code lastSequence} may lack entries, so that a row without one does not count as new. */
+    public void discardCompleteness(long lastSequence) {
+        if (writer != null) {
+            migrations.replaceAll(
+                    migration -> migration.getSequence() <= lastSequence ? migration.withoutCompleteness() : migration);
+            writer.executeUpdate(
+                    "UPDATE key_migration SET outcome = 'PARTIAL' WHERE outcome = 'COMPLETE' AND sequence <= ?",
+                    lastSequence);
+            hasUnsyncedWrites = true;
+        }
+    }
+
     /** Throws if any thread has failed to read the log. The caller then rebuilds the store, which starts another log. */
     public void checkReads() {
         UncheckedIOException failure = readFailure;
@@ -291,12 +323,7 @@ public final class KeyLog implements AutoCloseable {
         };
         long prunedSequence = writer.queryLong("SELECT max(sequence) " + expired, parameters);
         if (prunedSequence > 0) {
-            // A row without an entry would count as new.
-            migrations.replaceAll(migration ->
-                    migration.getSequence() <= prunedSequence ? migration.withoutCompleteness() : migration);
-            writer.executeUpdate(
-                    "UPDATE key_migration SET outcome = 'PARTIAL' WHERE outcome = 'COMPLETE' AND sequence <= ?",
-                    prunedSequence);
+            discardCompleteness(prunedSequence);
             writer.executeUpdate("DELETE " + expired, parameters);
         }
         if (hasUnsyncedWrites) {

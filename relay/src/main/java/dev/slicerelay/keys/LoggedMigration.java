@@ -8,7 +8,8 @@ import dev.slicerelay.model.KeyFormat;
  * @param startHorizon the horizon before the batch
  */
 record LoggedMigration(
-        long tableId, long startHorizon, long horizon, KeyFormat previousFormat, KeyFormat format, Outcome outcome) {
+        long tableId, long startHorizon, long horizon, KeyFormat previousFormat, KeyFormat format, Outcome outcome)
+        implements KeyChange {
     /** What the {@link KeyLog} has of the mapping. */
     enum Outcome {
         /** Each key has the text of the previous one, so the log needs no entry. */

@@ -13,6 +13,7 @@ import dev.slicerelay.ledger.compare.SliceHasher;
 import dev.slicerelay.ledger.log.MembershipLog;
 import dev.slicerelay.ledger.log.OfficeHistory;
 import dev.slicerelay.ledger.log.RecordingQueue;
+import dev.slicerelay.ledger.log.ScopeHistory;
 import dev.slicerelay.ledger.plan.LivePlanner;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.PlanBuilder;
@@ -226,12 +227,32 @@ public final class Ledger {
     }
 
     /** Returns whether the store had {@code table}, with its present key, at {@code horizon}. */
-    boolean hadTable(int table, long horizon) {
+    public boolean hadTable(int table, long horizon) {
         return horizon >= layoutHorizons.get(table).creation();
     }
 
-    private BatchWindow.@Nullable Pin pinHorizon(long horizon) {
+    /** Returns null unless all batches after {@code horizon} are in memory, and have the layouts of this ledger's schema. */
+    public BatchWindow.@Nullable Pin pinHorizon(long horizon) {
         return horizon < lastConversionHorizon ? null : window.pinHorizon(horizon);
+    }
+
+    public BatchWindow.Pin pinHead() {
+        return window.pinHead();
+    }
+
+    public TableIndexes getTableIndexes() {
+        return tableIndexes;
+    }
+
+    /** Returns the membership log between two horizons. It waits until the log has every published batch. */
+    public ScopeHistory openScopeHistory(long fromHorizon, long toHorizon) {
+        awaitLog();
+        return new ScopeHistory(log, tableIndexes::findIndex, fromHorizon, toHorizon);
+    }
+
+    /** See {@link Slices#servesOffice}. */
+    public boolean servesOffice(String officeId) {
+        return slices.servesOffice(officeId);
     }
 
     /** Returns the ids in the offices table at the head, or at the batch that is being appended. Never blocks. */
@@ -377,7 +398,7 @@ public final class Ledger {
         }
     }
 
-    SpillBuffer createSpillBuffer() {
+    public SpillBuffer createSpillBuffer() {
         return new SpillBuffer(directory, options.planHeapBytes());
     }
 

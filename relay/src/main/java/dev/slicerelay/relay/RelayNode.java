@@ -9,7 +9,6 @@ import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
-import dev.slicerelay.delivery.DeliveryRuntime;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Endpoint;
@@ -25,17 +24,11 @@ import dev.slicerelay.transport.RelayServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +41,7 @@ public final class RelayNode implements AutoCloseable {
     private static final String SPILL_DIRECTORY = "spill";
     private static final String RULES_FILE = "saved-rules";
 
-    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final NodeResources resources = new NodeResources();
     private final CountDownLatch terminated = new CountDownLatch(1);
     private @Nullable ConsoleServer console;
 
@@ -58,17 +51,17 @@ public final class RelayNode implements AutoCloseable {
     public static RelayNode start(RelayOptions options) throws SQLException, IOException, InterruptedException {
         RelayNode node = new RelayNode();
         try {
-            node.addResource(DataDirectory.lock(
+            node.resources.addResource(DataDirectory.lock(
                     options.dataDirectory(),
                     Replica.STORE_DIRECTORY,
                     Replica.LEDGER_DIRECTORY,
                     SPILL_DIRECTORY,
                     RelayControl.DIRECTORY));
             if (options.http() != null) {
-                node.console = node.addResource(ConsoleServer.start(options.http()));
+                node.console = node.resources.addResource(ConsoleServer.start(options.http()));
             }
-            Source source = node.addResource(Source.open(options.sourceUrl()));
-            node.startServices(options, source, node.addResource(startControl(options, source)));
+            Source source = node.resources.addResource(Source.open(options.sourceUrl()));
+            node.startServices(options, source, node.resources.addResource(startControl(options, source)));
             return node;
         } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
             node.close();
@@ -83,31 +76,25 @@ public final class RelayNode implements AutoCloseable {
     /** Hands the offices to other relays, writes a checkpoint and stops. Idempotent. */
     @Override
     public synchronized void close() {
-        while (!resources.isEmpty()) {
-            try {
-                resources.removeLast().close();
-            } catch (Exception e) {
-                LOG.warn("Cannot stop a part of the relay: {}", e.toString());
-            }
-        }
+        resources.close();
         terminated.countDown();
     }
 
     private void startServices(RelayOptions options, Source source, RelayControl control) throws IOException {
         Authenticator authenticator = control.authenticator();
         Endpoint advertised = resolveAdvertisedAddress(options);
-        StatePublisher publisher = addResource(new StatePublisher(source, advertised));
-        DeliveryHub hub = new DeliveryHub(createRuntime(), DeliveryOptions.DEFAULT, publisher);
+        StatePublisher publisher = resources.addResource(new StatePublisher(source, advertised));
+        DeliveryHub hub = new DeliveryHub(resources.createDeliveryRuntime(), DeliveryOptions.DEFAULT, publisher);
         hub.setOfficeListener(control.replica()::observeOffices);
-        Replica replica = addResource(new Replica(
+        Replica replica = resources.addResource(new Replica(
                 options.dataDirectory(),
                 hub,
-                LedgerOptions.createDefault(options.logRetention(), createExecutor("ledger", 3)),
+                LedgerOptions.createDefault(options.logRetention(), resources.createExecutor("ledger", 3)),
                 Collections.min(List.of(
                         MAX_CHECKPOINT_INTERVAL, options.journalRetention().dividedBy(4)))));
-        resources.add(replica::writeCheckpoint);
+        resources.addResource(replica::writeCheckpoint);
         publisher.setPollListener(new SavedPauses(control.replica()));
-        FeedThread feedThread = addResource(new FeedThread(
+        FeedThread feedThread = resources.addResource(new FeedThread(
                 source,
                 replica,
                 new PostgresFeedSource.Options(
@@ -118,7 +105,7 @@ public final class RelayNode implements AutoCloseable {
                         control.knownPolicy())));
         ChangeFeed feed = feedThread.getFeed();
         replica.setCheckpointListener(feed::setDurablePosition);
-        CapacityMonitor capacity = addResource(new CapacityMonitor(
+        CapacityMonitor capacity = resources.addResource(new CapacityMonitor(
                 source, replica, options.dataDirectory().resolve(Replica.STORE_DIRECTORY), advertised));
         RelayOperations operations = new LocalOperations(
                 source,
@@ -127,7 +114,7 @@ public final class RelayNode implements AutoCloseable {
                 hub,
                 feed::requestRebuild,
                 options.dataDirectory().resolve(SPILL_DIRECTORY));
-        RelayServer server = addResource(RelayServer.start(
+        RelayServer server = resources.addResource(RelayServer.start(
                 options.listen(),
                 authenticator,
                 hub,
@@ -136,14 +123,14 @@ public final class RelayNode implements AutoCloseable {
         replica.setAccessRefresher(server::refreshAccess);
         if (console != null) {
             console.startConsole(source, authenticator, operations, publisher.getStatistics());
-            resources.add(console::stopConsole);
+            resources.addResource(console::stopConsole);
             LOG.info("The console is at http://{}/", options.http());
         }
-        addResource(EndpointWatcher.start(source));
+        resources.addResource(EndpointWatcher.start(source));
         openCheckpoint(source, replica, feed);
         feedThread.start();
         publisher.start(operations);
-        resources.add(publisher::beginShutdown);
+        resources.addResource(publisher::beginShutdown);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);
     }
 
@@ -187,32 +174,5 @@ public final class RelayNode implements AutoCloseable {
                         InetAddress.getLocalHost().getHostName(),
                         options.listen().port())
                 : options.listen();
-    }
-
-    private DeliveryRuntime createRuntime() {
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        int liveThreadCount = Math.max(2, coreCount * 3 / 4);
-        int backgroundThreadCount = Math.max(2, coreCount * 3 / 8);
-        return new DeliveryRuntime(
-                System::nanoTime,
-                new SecureRandom(),
-                createExecutor("live", liveThreadCount),
-                createExecutor("large-live", liveThreadCount),
-                createExecutor("catch-up", backgroundThreadCount),
-                createExecutor("planning", backgroundThreadCount),
-                createExecutor("bulk", liveThreadCount),
-                createExecutor("audit", 2));
-    }
-
-    private Executor createExecutor(String name, int threadCount) {
-        ExecutorService executor = Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
-        resources.add(executor::shutdownNow);
-        return executor;
-    }
-
-    private <T extends AutoCloseable> T addResource(T resource) {
-        resources.add(resource);
-        return resource;
     }
 }

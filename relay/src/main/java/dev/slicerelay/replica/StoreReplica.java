@@ -10,6 +10,7 @@ import dev.slicerelay.closure.TableStore;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
@@ -160,7 +161,12 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
         // The membership log's recorder reads images in the layout of the store's definition.
         current.ledger().awaitLog();
         change.accept(lockStore());
-        switchSchema(current.store().getDefinition().getOfficeSchema());
+        Schema schema = current.store().getDefinition().getOfficeSchema();
+        if (!TableIndexes.forSchema(current.store(), schema)
+                .equals(current.ledger().getTableIndexes())) {
+            attachSuccessor(current, schema);
+        }
+        switchSchema(schema);
         // A restart from a checkpoint of the previous definition would repeat the preparation.
         nextCheckpointNanos = options.nanoClock().getAsLong();
     }
@@ -169,10 +175,14 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
     protected final void switchSchema(Schema schema) {
         Published<S> current = requireNonNull(published);
         if (!schema.equals(current.ledger().getSchema())) {
-            Ledger ledger = current.ledger().createSuccessor(schema);
-            published = new Published<>(current.store(), ledger, current.readLock(), current.policies());
-            hub.attachLedger(ledger, current.store().getRowCount());
+            attachSuccessor(current, schema);
         }
+    }
+
+    private void attachSuccessor(Published<S> current, Schema schema) {
+        Ledger ledger = current.ledger().createSuccessor(schema);
+        published = new Published<>(current.store(), ledger, current.readLock(), current.policies());
+        hub.attachLedger(ledger, current.store().getRowCount());
     }
 
     /** Commits a batch, or the load. {@code finisher} runs between the commit of a batch and its first reader. */

@@ -45,5 +45,19 @@ enum CoveragePoint {
     RELAY_FOUND_DAMAGE,
     BATCH_OF_SEVERAL_HORIZONS,
     OPERATOR_AUDIT,
-    LEDGER_LISTING
+    LEDGER_LISTING,
+
+    // Only runs with edges reach the points from here on.
+    EDGE_REBUILT,
+    EDGE_CAUGHT_UP,
+    EDGE_REPLACED_TABLE,
+    EDGE_GAINED_ROW_BY_KEY,
+    EDGE_REOPENED_CHECKPOINT,
+    EDGE_BEHIND_EDGE,
+    ADMITTED_BY_DISCONNECTED_EDGE,
+    OFFICE_CHANGED_REGION;
+
+    boolean needsEdges() {
+        return compareTo(EDGE_REBUILT) >= 0;
+    }
 }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Injects faults and operator actions. Each seed omits some kinds, so that the others have long undisturbed runs. */
 final class FaultInjector {
@@ -21,6 +22,7 @@ final class FaultInjector {
     private final Environment environment;
     private final List<SimulatedRelay> relays;
     private final List<SimulatedOffice> offices;
+    private List<SimulatedEdge> edges = List.of();
     private final long endNanos;
     private final List<Fault> faults = new ArrayList<>();
 
@@ -91,6 +93,30 @@ final class FaultInjector {
         });
     }
 
+    /** Adds the faults of edges, and changes of region. */
+    void addEdgeFaults(EdgeFleet fleet) {
+        edges = fleet.edges;
+        addEdgeFault(8, "edge checkpoint", SimulatedEdge::writeCheckpoint);
+        addEdgeFault(8, "edge crash", this::crashRelay);
+        addEdgeFault(4, "edge pause", edge -> edge.getInstance().process().pauseUntil(chooseEnd()));
+        addEdgeFault(6, "edge isolation", edge -> edge.isolateUntil(chooseEnd()));
+        addEdgeFault(8, "feed drop", edge -> edge.getConnection().ifPresent(FeedConnection::dropConnection));
+        addEdgeFault(6, "feed stall", edge -> edge.getConnection().ifPresent(feed -> feed.stallUntil(chooseEnd())));
+        addFault(
+                3,
+                "edge backup",
+                (_, _) -> environment.chooseElement(edges).disk.takeBackup());
+        addFault(
+                2,
+                "edge file corruption",
+                (_, _) -> environment.chooseElement(edges).disk.corruptFile());
+        addFault(14, "change of region", (_, office) -> fleet.moveOffices(office.id));
+    }
+
+    private void addEdgeFault(int weight, String name, Consumer<SimulatedEdge> action) {
+        addFault(weight, name, (_, _) -> action.accept(environment.chooseElement(edges)));
+    }
+
     void injectFault() {
         Fault fault = environment.chooseElement(faults);
         SimulatedRelay relay = environment.chooseElement(relays);
@@ -113,7 +139,7 @@ final class FaultInjector {
         environment.queue.scheduleAt(Math.min(endNanos, environment.chooseDeadline(50, 5000)), task);
     }
 
-    private void crashRelay(SimulatedRelay relay) {
+    private void crashRelay(SimulatedNode relay) {
         relay.crash();
         try {
             relay.disk.applyCrashFault();
@@ -124,6 +150,9 @@ final class FaultInjector {
             office.getConnection()
                     .filter(link -> link.relay.equals(relay))
                     .ifPresent(SimulatedConnection::dropConnection);
+        }
+        for (SimulatedEdge edge : edges) {
+            edge.getConnection().filter(feed -> feed.parent.equals(relay)).ifPresent(FeedConnection::dropConnection);
         }
         environment.queue.scheduleAt(chooseEnd(), relay::startIfStopped);
     }

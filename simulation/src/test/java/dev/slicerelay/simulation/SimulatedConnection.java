@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection between an office and a relay. Every message passes through {@link MessageCodec}. */
 final class SimulatedConnection {
-    final SimulatedRelay relay;
+    final SimulatedNode relay;
     final RelayLink officeEnd = new OfficeEnd();
     private final RelayEnd relayEnd = new RelayEnd();
     private final Environment environment;
     private final SimulatedOffice office;
     private final SimulatedProcess officeProcess;
-    private final SimulatedRelay.Instance instance;
+    private final SimulatedNode.Run instance;
     private final Executor relayThread;
     private final Pipe toOffice;
     private final Pipe toRelay;
@@ -33,13 +33,13 @@ final class SimulatedConnection {
     private final int openedRebuildCount;
     private boolean isRelayEndClosed;
 
-    SimulatedConnection(Environment environment, SimulatedOffice office, SimulatedRelay relay) {
+    SimulatedConnection(Environment environment, SimulatedOffice office, SimulatedNode relay) {
         this.environment = environment;
         this.office = office;
         this.relay = relay;
         officeProcess = office.getProcess();
         instance = relay.getInstance();
-        openedRebuildCount = instance.interceptor().getRebuildCount();
+        openedRebuildCount = instance.countRebuilds();
         relayThread = instance.process().createThread(environment.chooseInt(1, 30));
         toOffice = new Pipe(environment, officeProcess);
         toRelay = new Pipe(environment, instance.process());
@@ -98,7 +98,7 @@ final class SimulatedConnection {
         boolean isFailure = rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR
                 || rejection.detail().contains("could not prepare")
                 || rejection.detail().contains("its store");
-        boolean isStoreClosed = openedRebuildCount != instance.interceptor().getRebuildCount()
+        boolean isStoreClosed = openedRebuildCount != instance.countRebuilds()
                 || !instance.process().isAlive();
         if (isFailure && !isStoreClosed && !relay.disk.mayBeDamaged()) {
             throw new AssertionError(relay.name + " failed for office " + office.id + " without a fault: " + rejection);
@@ -156,6 +156,13 @@ final class SimulatedConnection {
         public void send(Message message) {
             if (message instanceof Message.Rejection rejection) {
                 checkRejection(rejection);
+            } else if (message instanceof Message.Welcome
+                    && relay instanceof SimulatedEdge
+                    && !instance.hub().isReady()) {
+                office.checker.wire.recordDisconnectedEdge(
+                        requireNonNull(instance.replica().getPublished())
+                                .ledger()
+                                .getHead());
             }
             if (!isRelayEndClosed) {
                 unflushedMessages.add(message);

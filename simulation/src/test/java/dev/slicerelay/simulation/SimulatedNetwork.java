@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** The relays as one office reaches them: each at its own address, or all behind a load balancer that chooses at random. */
 final class SimulatedNetwork implements RelayProber {
     private final Environment environment;
-    private final Map<Endpoint, List<SimulatedRelay>> relaysByAddress = new LinkedHashMap<>();
+    private final Map<Endpoint, List<? extends SimulatedNode>> relaysByAddress = new LinkedHashMap<>();
 
-    record Route(Endpoint address, SimulatedRelay relay) {}
+    record Route(Endpoint address, SimulatedNode relay) {}
 
-    SimulatedNetwork(Environment environment, List<SimulatedRelay> relays) {
+    SimulatedNetwork(Environment environment, List<? extends SimulatedNode> relays) {
         this.environment = environment;
         if (environment.random.nextBoolean()) {
             relaysByAddress.put(Endpoint.parse("balancer.invalid:7400"), relays);

@@ -45,7 +45,7 @@ final class SimulatedOffice implements OfficeSession.Listener {
     private @Nullable RelaySelector selector;
     private @Nullable SimulatedConnection connection;
     private long nextAttemptMillis;
-    private SimulatedRelay relay;
+    private SimulatedNode relay;
     private long lastMessageMillis;
     private Position deliveryStart = Position.NONE;
 
@@ -53,7 +53,11 @@ final class SimulatedOffice implements OfficeSession.Listener {
     private long advancedComparisonId;
 
     SimulatedOffice(
-            Environment environment, ModelSource source, List<SimulatedRelay> relays, String id, Path spoolDirectory) {
+            Environment environment,
+            ModelSource source,
+            List<? extends SimulatedNode> relays,
+            String id,
+            Path spoolDirectory) {
         this.environment = environment;
         this.source = source;
         network = new SimulatedNetwork(environment, relays);
@@ -254,14 +258,14 @@ final class SimulatedOffice implements OfficeSession.Listener {
     }
 
     private void recordPhaseCoverage(SessionStatus.Phase phase, Position target) {
-        boolean startsBeforeOpen = deliveryStart.horizon() < relay.getOpenedHorizon();
+        boolean startsBeforeOpen = deliveryStart.horizon() < relay.openedHorizon;
         Duration age = Duration.of(target.createdMicros() - deliveryStart.createdMicros(), ChronoUnit.MICROS);
         switch (phase) {
             case LOADING -> environment.recordCoverage(CoveragePoint.FIRST_LOAD);
             case LIVE -> environment.recordCoverage(CoveragePoint.LIVE_DELIVERY);
             case CATCHING_UP ->
                 environment.recordCoverage(
-                        startsBeforeOpen && !relay.wasRebuilt()
+                        startsBeforeOpen && !relay.wasRebuilt
                                 ? CoveragePoint.CATCH_UP_FROM_REOPENED_LOG
                                 : CoveragePoint.CATCH_UP);
             case RECONCILING ->

@@ -1,37 +1,20 @@
 package dev.slicerelay.simulation;
 
 import dev.slicerelay.delivery.DeliveryHub;
-import dev.slicerelay.delivery.DeliveryOptions;
-import dev.slicerelay.delivery.DeliveryRuntime;
-import dev.slicerelay.delivery.SessionObserver;
-import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.edge.EdgeHub;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.protocol.Message;
 import dev.slicerelay.replica.ChangeFeed;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** The production {@link ChangeFeed}, {@link Replica} and {@link DeliveryHub} with random small limits, fed from the model source. */
-final class SimulatedRelay {
-    /** Leaves the window about one batch. */
-    static final int MIN_MEMORY_BYTES = 2_400;
-
-    final String name;
-    final RelayDisk disk;
-    final LedgerOptions ledgerOptions;
-    final DeliveryOptions deliveryOptions;
-    private final Environment environment;
+final class SimulatedRelay extends SimulatedNode {
     private final ModelSource source;
     private Instance instance;
 
-    private long openedHorizon;
-    private boolean wasRebuilt;
     private boolean isPolling = true;
 
     /** The state that a crash loses. */
@@ -41,53 +24,29 @@ final class SimulatedRelay {
             Replica replica,
             ModelFeedSource feedSource,
             SinkInterceptor interceptor,
-            ChangeFeed feed) {}
+            ChangeFeed feed,
+            EdgeHub edgeHub)
+            implements Run {
+        @Override
+        public int countRebuilds() {
+            return interceptor.getRebuildCount();
+        }
+    }
 
     SimulatedRelay(Environment environment, ModelSource source, String name, Path directory) throws IOException {
-        this.environment = environment;
+        super(environment, name, directory);
         this.source = source;
-        this.name = name;
-        disk = new RelayDisk(environment, directory);
-        ledgerOptions = new LedgerOptions(
-                environment.chooseDuration(200, 10_000),
-                environment.chooseDuration(2_000, 300_000),
-                environment.chooseInt(2_000, 20_000, 1 << 20),
-                environment.chooseInt(1, 2, 8, 4096),
-                environment.chooseInt(16, 1 << 20),
-                environment.chooseInt(0, 1 << 30, 1 << 30, 1 << 30),
-                environment.chooseInt(MIN_MEMORY_BYTES, 20_000, 1 << 30, 1 << 30, 1 << 30),
-                Runnable::run,
-                environment.random,
-                environment.queue::getNanos);
-        deliveryOptions = new DeliveryOptions(
-                environment.chooseDuration(10, 500),
-                environment.chooseDuration(500, 10_000),
-                environment.chooseDuration(3_000, 20_000),
-                environment.hasRoutineAudits ? environment.chooseDuration(2_000, 20_000) : Duration.ofMinutes(2),
-                Duration.ZERO,
-                environment.chooseInt(0, 16, 64, 4096),
-                environment.chooseInt(1, 100, 1 << 18),
-                environment.chooseInt(1, 200, 1 << 17),
-                environment.chooseInt(1, 1, 2, 12),
-                environment.chooseInt(1, 1 << 20),
-                DeliveryOptions.DEFAULT.maxDeliveryRate());
+
         instance = createInstance();
         instance.process().kill();
     }
 
+    @Override
     Instance getInstance() {
         return instance;
     }
 
-    /** Returns the horizon at which the store was last opened or built. */
-    long getOpenedHorizon() {
-        return openedHorizon;
-    }
-
-    boolean wasRebuilt() {
-        return wasRebuilt;
-    }
-
+    @Override
     void startIfStopped() {
         if (instance.process().isAlive()) {
             return;
@@ -128,6 +87,7 @@ final class SimulatedRelay {
     }
 
     /** Kills the process, possibly in the middle of a batch, a preparation or an activation. */
+    @Override
     void crash() {
         if (instance.process().isAlive()) {
             environment.recordCoverageIf(
@@ -144,23 +104,9 @@ final class SimulatedRelay {
         instance.replica().close();
     }
 
-    /** Waits for the checkpoint, whose thread is the only one outside the simulation's control. */
-    void writeCheckpoint() {
-        instance.replica().writeCheckpoint();
-    }
-
     private Instance createInstance() {
         SimulatedProcess process = new SimulatedProcess(environment);
-        DeliveryRuntime runtime = new DeliveryRuntime(
-                environment.queue::getNanos,
-                environment.random,
-                process.createPool(environment.chooseInt(1, 100)),
-                process.createPool(environment.chooseInt(1, 100)),
-                process.createPool(environment.chooseInt(1, 100)),
-                process.createPool(environment.chooseInt(1, 1500)),
-                process.createPool(environment.chooseInt(1, 100)),
-                process.createPool(environment.chooseInt(1, 1500)));
-        DeliveryHub hub = new DeliveryHub(runtime, deliveryOptions, new Observer(process.createThread(500)));
+        DeliveryHub hub = createHub(process);
         Replica replica = new Replica(disk.getDirectory(), hub, ledgerOptions, Duration.ofDays(1));
         ModelFeedSource feedSource = new ModelFeedSource(environment, source, name);
         SinkInterceptor interceptor = new SinkInterceptor(environment, this, replica);
@@ -169,19 +115,6 @@ final class SimulatedRelay {
                 interceptor.createSink(),
                 environment.queue::getNanos,
                 process.createThread(environment.chooseInt(100, 15_000)));
-        return new Instance(process, hub, replica, feedSource, interceptor, feed);
-    }
-
-    private record Observer(Executor sourceWriter) implements SessionObserver {
-        @Override
-        public CompletableFuture<Void> storeExceptions(String officeId, Message.ExceptionPage page) {
-            return CompletableFuture.runAsync(() -> {}, sourceWriter);
-        }
-
-        @Override
-        public void onDelivered(long rowCount, long byteCount, long lagMillis) {}
-
-        @Override
-        public void onSessionClosed(SessionStatus status) {}
+        return new Instance(process, hub, replica, feedSource, interceptor, feed, createEdgeHub(process, replica));
     }
 }

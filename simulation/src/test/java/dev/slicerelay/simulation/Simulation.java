@@ -17,6 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run: writes and faults, then convergence, then a check that the relays have released everything. */
 final class Simulation implements AutoCloseable {
@@ -28,12 +31,14 @@ final class Simulation implements AutoCloseable {
     private final ModelSource source;
     private final Path directory;
     private final List<SimulatedRelay> relays = new ArrayList<>();
+    private final @Nullable EdgeFleet fleet;
+    private final List<SimulatedEdge> edges;
     private final List<SimulatedOffice> offices = new ArrayList<>();
 
     /** The outcome of a run that kept every promise. Equal hashes mean equal events at equal times. */
     record Result(long traceHash, Map<CoveragePoint, Long> coverage) {}
 
-    private Simulation(Environment environment, Path directory) throws IOException {
+    private Simulation(Environment environment, Path directory, boolean hasEdges) throws IOException {
         this.environment = environment;
         this.directory = directory;
         // A few sources have more than 64 offices, or slices that are large enough to be compared in buckets.
@@ -45,19 +50,34 @@ final class Simulation implements AutoCloseable {
         }
         Table table = source.getHead().definition.getOfficesTable();
         String prefix = table.getColumns(table.keyColumns()).getFirst().kind().isLong() ? "" : "v";
+        List<String> officeIds = IntStream.range(0, maxOffices)
+                .mapToObj(number -> prefix + number)
+                .toList();
+        fleet = hasEdges
+                ? new EdgeFleet(environment, source, relays, officeIds, officeIds.getFirst(), directory)
+                : null;
+        edges = fleet == null ? List.of() : fleet.edges;
         environment
                 .random
                 .ints(0, maxOffices)
                 .distinct()
                 .limit(Math.min(maxOffices, MAX_RUNNING_OFFICES))
-                .forEach(number ->
-                        offices.add(new SimulatedOffice(environment, source, relays, prefix + number, directory)));
+                .forEach(number -> offices.add(
+                        new SimulatedOffice(environment, source, chooseNodes(), prefix + number, directory)));
+    }
+
+    /** With edges, an office knows those of all regions, and sometimes the relays too. */
+    private List<? extends SimulatedNode> chooseNodes() {
+        return edges.isEmpty() || environment.random.nextInt(3) == 0
+                ? Stream.concat(relays.stream(), edges.stream()).toList()
+                : edges;
     }
 
     /** Runs {@code seed} in a new subdirectory of {@code parentDirectory}. */
-    static Result runSeed(long seed, Path parentDirectory) throws IOException {
+    static Result runSeed(long seed, Path parentDirectory, boolean hasEdges) throws IOException {
         Environment environment = new Environment(seed);
-        try (Simulation simulation = new Simulation(environment, Files.createTempDirectory(parentDirectory, "seed"))) {
+        try (Simulation simulation =
+                new Simulation(environment, Files.createTempDirectory(parentDirectory, "seed"), hasEdges)) {
             simulation.runWithFaults();
             simulation.checkConvergence();
             simulation.checkRelease();
@@ -70,8 +90,12 @@ final class Simulation implements AutoCloseable {
 
     private void runWithFaults() {
         relays.forEach(SimulatedRelay::startIfStopped);
+        edges.forEach(SimulatedEdge::startIfStopped);
         offices.forEach(SimulatedOffice::startIfStopped);
         FaultInjector injector = new FaultInjector(environment, source, relays, offices, FAULT_DURATION.toNanos());
+        if (fleet != null) {
+            injector.addEdgeFaults(fleet);
+        }
         int maxStatements = environment.chooseInt(3, 8, 30);
         environment.repeatDuringFaults(
                 10,
@@ -134,14 +158,21 @@ final class Simulation implements AutoCloseable {
     private void checkConvergence() {
         for (int second = 0;
                 second < CONVERGENCE_SECONDS
-                        && !(isDefinitionSettled() && listLaggingOffices().isEmpty());
+                        && !(isDefinitionSettled()
+                                && listLaggingOffices().isEmpty()
+                                && listLaggingEdges().isEmpty());
                 second++) {
             environment.queue.runFor(Duration.ofSeconds(1));
         }
+        assertThat(listLaggingEdges()).as("P3: edges that are not current").isEmpty();
         assertThat(listLaggingOffices()).as("P3: offices that are not current").isEmpty();
         assertThat(isDefinitionSettled())
                 .as("P3: the last definition is active")
                 .isTrue();
+    }
+
+    private List<String> listLaggingEdges() {
+        return fleet == null ? List.of() : fleet.listLaggingEdges();
     }
 
     private boolean isDefinitionSettled() {
@@ -162,6 +193,7 @@ final class Simulation implements AutoCloseable {
     /** Once all offices have left and their transfers have expired, no horizon may be pinned. */
     private void checkRelease() {
         offices.forEach(SimulatedOffice::crash);
+        edges.forEach(SimulatedEdge::crash);
         relays.forEach(SimulatedRelay::stopPolling);
         environment.queue.runFor(Duration.ofHours(1));
         for (SimulatedRelay relay : relays) {
@@ -179,6 +211,7 @@ final class Simulation implements AutoCloseable {
     @Override
     public void close() {
         offices.forEach(SimulatedOffice::crash);
+        edges.forEach(SimulatedEdge::crash);
         for (SimulatedRelay relay : relays) {
             relay.getInstance().replica().close();
         }

@@ -1,6 +1,7 @@
 package dev.slicerelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.store.memory.ParallelTasks;
 import java.io.IOException;
@@ -16,13 +17,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * {@code -Dsimulation.seeds=N} sets the number of seeds and {@code -Dsimulation.firstSeed=S} the first one. {@code
- * -Dsimulation.trace} prints every event, and {@code -Dsimulation.threads=T} runs T seeds at once.
+ * -Dsimulation.trace} prints every event, and {@code -Dsimulation.threads=T} runs T seeds at once. {@code -Dsimulation.onlyEdges} skips the runs without edges.
  */
 class SimulationTest {
     private static final int DEFAULT_SEED_COUNT = 300;
@@ -31,13 +35,15 @@ class SimulationTest {
     @TempDir
     Path directory;
 
-    @Test
+    @ParameterizedTest(name = "edges: {0}")
+    @ValueSource(booleans = {false, true})
     @Timeout(value = 50, unit = TimeUnit.MINUTES)
-    void promisesHoldUnderFaults() throws InterruptedException {
+    void promisesHoldUnderFaults(boolean hasEdges) throws InterruptedException {
+        assumeTrue(hasEdges || !Boolean.getBoolean("simulation.onlyEdges"));
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         int seedCount = Integer.getInteger("simulation.seeds", DEFAULT_SEED_COUNT);
         List<Callable<Simulation.Result>> runs = LongStream.range(firstSeed, firstSeed + seedCount)
-                .<Callable<Simulation.Result>>mapToObj(seed -> () -> Simulation.runSeed(seed, directory))
+                .<Callable<Simulation.Result>>mapToObj(seed -> () -> Simulation.runSeed(seed, directory, hasEdges))
                 .toList();
         Map<CoveragePoint, Long> coverage = new EnumMap<>(CoveragePoint.class);
         List<Throwable> failures = new ArrayList<>();
@@ -59,7 +65,10 @@ class SimulationTest {
             throw summary;
         }
         if (seedCount >= DEFAULT_SEED_COUNT) {
-            assertThat(coverage).containsOnlyKeys(CoveragePoint.values());
+            assertThat(coverage)
+                    .containsKeys(Stream.of(CoveragePoint.values())
+                            .filter(point -> point.needsEdges() == hasEdges)
+                            .toArray(CoveragePoint[]::new));
         }
     }
 
@@ -68,8 +77,9 @@ class SimulationTest {
         assertThat(ParallelTasks.MAX_THREAD_COUNT)
                 .as("threads of a store; pass -XX:ActiveProcessorCount=1")
                 .isOne();
-        for (long seed = 0; seed <= 12; seed++) {
-            assertThat(Simulation.runSeed(seed, directory)).isEqualTo(Simulation.runSeed(seed, directory));
+        for (long seed = 0; seed <= 16; seed++) {
+            assertThat(Simulation.runSeed(seed, directory, seed > 12))
+                    .isEqualTo(Simulation.runSeed(seed, directory, seed > 12));
         }
     }
 }

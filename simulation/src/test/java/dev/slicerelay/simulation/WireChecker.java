@@ -2,6 +2,7 @@ package dev.slicerelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
@@ -36,6 +37,13 @@ final class WireChecker {
 
     void recordConnection() {
         connectionStateIndex = source.getIssuedStates().size() - 1;
+    }
+
+    /** At an edge that has lost its relays, P6 refers to the edge's position. */
+    void recordDisconnectedEdge(Position head) {
+        connectionStateIndex =
+                Math.min(connectionStateIndex, source.getIssuedStates().indexOf(source.getState(head)));
+        environment.recordCoverage(CoveragePoint.ADMITTED_BY_DISCONNECTED_EDGE);
     }
 
     void addKnownRows(Set<RowId> rows) {

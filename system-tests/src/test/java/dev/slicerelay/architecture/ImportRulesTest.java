@@ -35,6 +35,7 @@ class ImportRulesTest {
                 "admin",
                 "console",
                 "replica",
+                "edge",
                 "relay",
                 "cli");
     }

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -187,10 +188,16 @@ public final class MembershipLog {
      * @return false if {@code visitor} ended the scan, or the log does not have all entries
      */
     boolean scanEntries(int slot, long afterHorizon, long lastHorizon, LogEntry.Visitor visitor) {
+        return slot != Slices.NOT_FOUND
+                && scanEntries(RoaringBitmap.bitmapOf(slot), afterHorizon, lastHorizon, visitor);
+    }
+
+    /** As {@link #scanEntries(int, long, long, LogEntry.Visitor)}, for the entries that concern any of {@code slots}. */
+    boolean scanEntries(RoaringBitmap slots, long afterHorizon, long lastHorizon, LogEntry.Visitor visitor) {
         List<MembershipSegment> sealedSegments;
         SegmentBuffer lastBuffer;
         synchronized (this) {
-            if (slot == Slices.NOT_FOUND || !coversHorizon(afterHorizon)) {
+            if (!coversHorizon(afterHorizon)) {
                 return false;
             }
             sealedSegments = segments.stream()
@@ -205,11 +212,11 @@ public final class MembershipLog {
             for (MembershipSegment segment : sealedSegments) {
                 file = segment.file();
                 SegmentBuffer buffer = unwrittenBuffers.get(segment.id());
-                if (!(buffer == null ? segment.scanEntries(slot, filter) : buffer.scanEntries(slot, filter))) {
+                if (!(buffer == null ? segment.scanEntries(slots, filter) : buffer.scanEntries(slots, filter))) {
                     return false;
                 }
             }
-            return lastBuffer.scanEntries(slot, filter);
+            return lastBuffer.scanEntries(slots, filter);
         } catch (IOException e) {
             LOG.warn("Cannot read log segment {}, so an office is reconciled instead: {}", file, e.toString());
             return false;

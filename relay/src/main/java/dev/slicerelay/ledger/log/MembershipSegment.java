@@ -10,6 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A sealed file of the membership log: the blocks and the partitions of a {@link SegmentBuffer}, a partition list for each
@@ -89,14 +91,13 @@ record MembershipSegment(
         }
     }
 
-    /** Visits the entries of the office with {@code slot}, and returns false as soon as {@code visitor} does. */
-    boolean scanEntries(int slot, LogEntry.Visitor visitor) throws IOException {
+    /** Visits the entries of the offices with {@code slots}, and returns false as soon as {@code visitor} does. */
+    boolean scanEntries(RoaringBitmap slots, LogEntry.Visitor visitor) throws IOException {
         try (SegmentReader reader = new SegmentReader(file)) {
-            ByteReader locations = new ByteReader(readPartitionList(reader, slot));
-            long offset = 0;
-            while (locations.hasRemaining()) {
-                offset += locations.readVarint();
-                if (!LogEntry.scanEntries(reader.readBlock(offset, (int) locations.readVarint()), reader, visitor)) {
+            for (Map.Entry<Long, Integer> partition :
+                    readPartitionLengths(reader, slots).entrySet()) {
+                if (!LogEntry.scanEntries(
+                        reader.readBlock(partition.getKey(), partition.getValue()), reader, visitor)) {
                     return false;
                 }
             }
@@ -104,20 +105,27 @@ record MembershipSegment(
         }
     }
 
-    private byte[] readPartitionList(SegmentReader reader, int slot) throws IOException {
+    /** Returns the length of each partition of the offices, by its offset. */
+    private Map<Long, Integer> readPartitionLengths(SegmentReader reader, RoaringBitmap slots) throws IOException {
         ByteReader footer = readFooter(reader);
         if (!readHeader(file, footer).equals(this)) {
             throw new IOException("log segment " + file + " was replaced");
         }
+        Map<Long, Integer> lengths = new TreeMap<>();
         long offset = footer.readVarint();
-        for (int listSlot = 0; listSlot <= slot && footer.hasRemaining(); listSlot++) {
+        int slotLimit = slots.isEmpty() ? 0 : slots.last() + 1;
+        for (int slot = 0; slot < slotLimit && footer.hasRemaining(); slot++) {
             long length = footer.readVarint();
-            if (length > 0 && listSlot == slot) {
-                return reader.readBlock(offset, (int) length);
+            if (length > 0 && slots.contains(slot)) {
+                ByteReader locations = new ByteReader(reader.readBlock(offset, (int) length));
+                for (long partitionOffset = 0; locations.hasRemaining(); ) {
+                    partitionOffset += locations.readVarint();
+                    lengths.put(partitionOffset, (int) locations.readVarint());
+                }
             }
             offset += length == 0 ? 0 : length + ChecksummedBlocks.CHECKSUM_BYTES;
         }
-        return new byte[0];
+        return lengths;
     }
 
     private static ByteReader readFooter(SegmentReader reader) throws IOException {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The content of a segment until its file is written. One thread appends, and any thread may scan.
@@ -72,12 +73,14 @@ final class SegmentBuffer {
         }
     }
 
-    /** Visits the entries of the office with {@code slot}, and returns false as soon as {@code visitor} does. */
-    boolean scanEntries(int slot, LogEntry.Visitor visitor) throws IOException {
+    /** Visits the entries of the offices with {@code slots}, and returns false as soon as {@code visitor} does. */
+    boolean scanEntries(RoaringBitmap slots, LogEntry.Visitor visitor) throws IOException {
         ByteWriter entries = new ByteWriter();
         synchronized (this) {
             partitions.forEach((offices, partition) -> {
-                if (offices.slots().contains(slot)) {
+                if (slots.getCardinality() == 1
+                        ? offices.slots().contains(slots.first())
+                        : RoaringBitmap.intersects(offices.slots(), slots)) {
                     entries.writeRaw(partition.getArray(), 0, partition.size());
                 }
             });

@@ -23,6 +23,9 @@ public interface OfficeSets {
     /** Returns a comparer of sets for one thread, which must exclude the writer while it compares. */
     SetDelta createDelta();
 
+    /** Returns a reader of the members of sets that {@code mapping} has. */
+    SetProjection createProjection(SlotMapping mapping);
+
     /** Ends a chain of set ids at the members of those sets. */
     void prefetchSets(Prefetcher sets);
 

@@ -231,6 +231,11 @@ public final class SetStore implements OfficeSets {
     }
 
     @Override
+    public SetProjection createProjection(SlotMapping mapping) {
+        return new SetProjection(this, mapping);
+    }
+
+    @Override
     public void copyWords(int set, long[] words) {
         Arrays.fill(words, set == ALL ? -1L : 0);
         addWords(set, words);

@@ -1,0 +1,28 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.protocol.FeedMessage.Data;
+import dev.slicerelay.protocol.FeedMessage.Poll;
+import dev.slicerelay.protocol.FeedMessage.Subscribe;
+import java.util.List;
+
+/** The formats of each {@link FeedMessage}. */
+final class FeedFormats {
+    static final List<MessageFormat<?>> FORMATS = List.of(
+            new MessageFormat<>(
+                    60,
+                    Subscribe.class,
+                    (m, output) -> output.writeFields(m.state()),
+                    input -> new Subscribe(input.readBytes())),
+            new MessageFormat<>(
+                    61,
+                    Data.class,
+                    (m, output) -> output.writeFields(m.bytes(), m.last()),
+                    input -> new Data(input.readBytes(), input.readBoolean())),
+            new MessageFormat<>(
+                    62,
+                    Poll.class,
+                    (m, output) -> output.writeFields(m.sentNanos(), m.consumedBytes()),
+                    input -> new Poll(input.readLong(), input.readLong())));
+
+    private FeedFormats() {}
+}

@@ -1,0 +1,395 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.CaseFolding;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.SchemaCodec;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.store.Region;
+import dev.slicerelay.store.StoreResources;
+import dev.slicerelay.store.StoreThreading;
+import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.RowImages;
+import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SetEditor;
+import dev.slicerelay.store.sets.SlotEdit;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * An edge's copy of the rows that its offices hold. It has no key graph: the writer assigns each row's office set, and a row
+ * whose set is empty at the commit is deleted. The caller excludes the readers from a batch's first write to its commit.
+ *
+ * <p>Its definition has the office schema, no rule and no offices table.
+ */
+public final class AssignedStore extends TableStore {
+    /** Starts the state in a checkpoint, where a {@link SliceStore} has the id of its definition. */
+    private static final long STATE_MARKER = 0x31_65_67_64_65L;
+
+    private static final int EXEMPLAR_BITS = 14;
+    private static final int LOADED_ROWS_PER_PACKING = 1 << 20;
+
+    /** Removing more offices than this edits every row, instead of scanning for each office. */
+    private static final int MAX_SCANNED_SLOT_COUNT = 32;
+
+    private final SetEditor editor;
+
+    /** By the hash of a set's members, a row that had them. Later rows share its set, as all prices of one list should. */
+    private final long[] exemplars = new long[1 << EXEMPLAR_BITS];
+
+    private volatile Definition definition;
+    private volatile List<TableGraph> tables = List.of();
+    private volatile AssignedOffices offices = AssignedOffices.NONE;
+    private AssignedOffices nextOffices = AssignedOffices.NONE;
+
+    /** The tables that the batch has created. No change set has their rows, because offices get them from a comparison. */
+    private final BitSet createdTables = new BitSet();
+
+    private int unpackedRowCount;
+
+    private AssignedStore(StoreResources resources, Schema schema) {
+        super(resources);
+        editor = new SetEditor(resources.getSets());
+        definition = createDefinition(schema);
+    }
+
+    private static Definition createDefinition(Schema schema) {
+        return new Definition(SchemaCodec.hashSchema(schema), schema, NOT_FOUND, true, List.of());
+    }
+
+    /** Replaces the store in {@code directory}, which must not be open, with an empty one that awaits its load. */
+    public static AssignedStore create(Path directory, Schema schema, StoreThreading threading) {
+        StoreResources resources = new StoreResources(directory, threading);
+        resources.initialize();
+        AssignedStore store = new AssignedStore(resources, schema);
+        store.tables = schema.tables().stream().map(store::createTable).toList();
+        return store;
+    }
+
+    /** Returns the last checkpoint, or nothing if it is absent, damaged or a relay's. */
+    public static Optional<AssignedStore> open(Path directory, StoreThreading threading) throws ConfigurationException {
+        StoreResources resources = new StoreResources(directory, threading);
+        Optional<AssignedStore> store = Optional.empty();
+        try {
+            store = resources
+                    .restore(AssignedStore::isOwnState)
+                    .map(saved -> restoreStore(resources, new ByteReader(saved)));
+            return store;
+        } finally {
+            if (store.isEmpty()) {
+                resources.close();
+            }
+        }
+    }
+
+    static boolean isOwnState(byte[] saved) {
+        return new ByteReader(saved).readFixedLong() == STATE_MARKER;
+    }
+
+    private static AssignedStore restoreStore(StoreResources resources, ByteReader input) {
+        input.skip(Long.BYTES);
+        Schema schema = SchemaCodec.decodeSchema(input.readBytes());
+        AssignedStore store = new AssignedStore(resources, schema);
+        store.tables = schema.tables().stream()
+                .map(table -> TableGraph.readState(input, table, resources))
+                .toList();
+        store.tables.forEach(table -> table.rows.disableCopyNumbering());
+        store.offices = AssignedOffices.readFrom(input);
+        store.nextOffices = store.offices;
+        store.state = State.COMMITTED;
+        return store;
+    }
+
+    @Override
+    void writeState(ByteWriter output) {
+        output.writeFixedLong(STATE_MARKER);
+        output.writeBytes(SchemaCodec.encodeSchema(definition.schema()));
+        tables.forEach(table -> table.writeState(output));
+        offices.writeTo(output);
+    }
+
+    private TableGraph createTable(Table table) {
+        TableGraph created = TableGraph.createEmpty(table, resources);
+        created.rows.disableCopyNumbering();
+        created.setSliceRegion(resources.getRegions().createRegion(Region.Kind.SETS));
+        return created;
+    }
+
+    /** Adds rows with distinct keys before the first commit. Each edit applies to the empty set. */
+    public void loadRows(int table, List<byte[]> images, List<SlotEdit> edits) {
+        requireState(state == State.LOADING, "loadRows");
+        runWrite(() -> {
+            int firstRow = tables.get(table).index.loadRows(images);
+            SetWriter writer = new SetWriter(table);
+            for (int index = 0; index < images.size(); index++) {
+                writer.editSet(firstRow + index, edits.get(index));
+            }
+            unpackedRowCount += images.size();
+            if (unpackedRowCount >= LOADED_ROWS_PER_PACKING) {
+                unpackedRowCount = 0;
+                resources.packArrays(new ReentrantLock());
+            }
+        });
+    }
+
+    /** Ends the load. One batch then completes it, and its commit publishes the store. */
+    public void finishLoad() {
+        requireState(state == State.LOADING, "finishLoad");
+        runWrite(() -> {
+            ParallelTasks.runTasks(
+                    tables.size(), table -> tables.get(table).rows.finishLoad());
+            resources.finishLoad();
+            resources.packArrays(new ReentrantLock());
+        });
+        createdTables.set(0, tables.size());
+        state = State.WRITING;
+    }
+
+    /**
+     * Starts a batch under {@code next}. The {@code replacedTables} start empty. The rows of the others are converted as an office
+     * converts them, and must keep their keys.
+     */
+    public void changeSchema(Schema next, BitSet replacedTables) {
+        startWrite("changeSchema");
+        runWrite(() -> {
+            SchemaDiff diff = SchemaDiff.between(definition.schema(), next);
+            List<TableGraph> nextTables = new ArrayList<>();
+            for (int table = 0; table < next.tables().size(); table++) {
+                if (replacedTables.get(table)) {
+                    nextTables.add(createTable(next.getTable(table)));
+                    nextTables
+                            .getLast()
+                            .rows
+                            .layoutHistory
+                            .recordCreation(getPosition().horizon() + 1);
+                } else if (diff.getPreviousIndex(table) != SchemaDiff.ABSENT
+                        && diff.getTable(table).keepsKey()) {
+                    nextTables.add(tables.get(diff.getPreviousIndex(table)));
+                    nextTables.getLast().bindTable(next.getTable(table));
+                } else {
+                    throw new MalformedDataException(
+                            "table " + next.getTable(table).getDisplayName()
+                                    + " is new or has another key, and is not replaced");
+                }
+            }
+            resources
+                    .getRegions()
+                    .retainRegions(nextTables.stream()
+                            .flatMap(TableGraph::streamRegions)
+                            .collect(Collectors.toSet()));
+            tables = List.copyOf(nextTables);
+            definition = createDefinition(next);
+            createdTables.or(replacedTables);
+            Arrays.fill(exemplars, 0);
+        });
+    }
+
+    /** Inserts or replaces rows, and edits their sets. */
+    public void upsertRows(int table, List<byte[]> images, List<SlotEdit> edits) {
+        startWrite("upsertRows");
+        runWrite(() -> {
+            TableGraph target = tables.get(table);
+            images.forEach(image -> target.rows.queueWrite(0, null, image));
+            target.applyQueuedWrites(resources.getWorkers().getWriter().prefetcher());
+            target.rows.clearValueUpdates();
+            RowReader reader = target.createReader();
+            editKeyedRows(
+                    table,
+                    images.stream()
+                            .map(image -> RowWriter.encodeKey(target.rows.table, reader.wrap(image)))
+                            .toList(),
+                    edits);
+        });
+    }
+
+    /** Edits the sets of stored rows. Only an edit that adds no office may name a key without a row. */
+    public void editRows(int table, List<byte[]> keys, List<SlotEdit> edits) {
+        startWrite("editRows");
+        runWrite(() -> editKeyedRows(table, keys, edits));
+    }
+
+    private void editKeyedRows(int table, List<byte[]> keys, List<SlotEdit> edits) {
+        TableGraph target = tables.get(table);
+        SetWriter writer = new SetWriter(table);
+        for (int start = 0; start < keys.size(); start += Prefetcher.GROUP_SIZE) {
+            int[] rows = target.index.findIds(
+                    new ArrayList<>(keys.subList(start, Math.min(keys.size(), start + Prefetcher.GROUP_SIZE))));
+            for (int index = 0; index < rows.length; index++) {
+                long address = rows[index] == NOT_FOUND ? RowImages.ABSENT : target.index.getAddress(rows[index]);
+                if (address != RowImages.ABSENT) {
+                    writer.editStoredRow(rows[index], address, edits.get(start + index));
+                } else if (!edits.get(start + index).added().isEmpty()) {
+                    throw new MalformedDataException("an office gains a row of table "
+                            + target.rows.table.getDisplayName() + " that the store lacks");
+                }
+            }
+        }
+    }
+
+    /** Makes {@code next} the offices from the commit on. The commit removes every other slot from all sets. */
+    public void assignOffices(AssignedOffices next) {
+        startWrite("assignOffices");
+        nextOffices = next;
+    }
+
+    @Override
+    public void readQueuedRows() {}
+
+    @Override
+    public ChangeSet commitBatch(Position position) {
+        requireState(state == State.COMMITTED || state == State.WRITING, "commitBatch");
+        boolean hasWrites = state == State.WRITING;
+        // Any exception leaves this state.
+        state = State.FAILED;
+        ChangeSet changes = hasWrites ? finishBatch(position) : ChangeSet.EMPTY;
+        finishCommit(position, true);
+        return changes;
+    }
+
+    private ChangeSet finishBatch(Position position) {
+        BitSet toggledSlots = new BitSet();
+        if (!nextOffices.equals(offices)) {
+            resources.getSets().setSlotLimit(nextOffices.getSlotLimit());
+            BitSet removedSlots = offices.listSlots();
+            removedSlots.set(offices.getSlotLimit(), nextOffices.getSlotLimit());
+            removedSlots.andNot(nextOffices.listSlots());
+            removeSlots(removedSlots);
+            toggledSlots.or(removedSlots);
+            toggledSlots.set(offices.getSlotLimit(), nextOffices.getSlotLimit());
+            offices = nextOffices;
+        }
+        for (TableGraph table : tables) {
+            for (int entry = 0; entry < table.changes.size(); entry++) {
+                int row = table.changes.getRow(entry);
+                if (table.rows.getSet(row) == OfficeSets.EMPTY && table.index.getAddress(row) != RowImages.ABSENT) {
+                    table.index.deleteRow(row);
+                }
+            }
+        }
+        createdTables.stream().forEach(table -> tables.get(table).changes.clear());
+        createdTables.clear();
+        return buildChangeSet(position, toggledSlots.stream().toArray());
+    }
+
+    private void removeSlots(BitSet slots) {
+        SlotEdit edit = SlotEdit.removeSlots(slots);
+        for (int table = 0; table < tables.size() && !slots.isEmpty(); table++) {
+            TableGraph target = tables.get(table);
+            RoaringBitmap rows = new RoaringBitmap();
+            if (slots.cardinality() > MAX_SCANNED_SLOT_COUNT) {
+                rows.add(0L, target.getRowLimit());
+            } else {
+                slots.stream()
+                        .forEach(slot -> new SliceScan(target.rows, getSets(), slot, -1, (row, _) -> rows.add(row))
+                                .scanRows(0, target.getRowLimit()));
+            }
+            SetWriter writer = new SetWriter(table);
+            rows.forEach((int row) -> writer.editStoredRow(row, target.index.getAddress(row), edit));
+        }
+    }
+
+    /** Edits sets of one table during one call of the store, in which no set is freed. */
+    private final class SetWriter {
+        private final int table;
+        private final TableGraph target;
+        private SlotEdit lastEdit = SlotEdit.CLEAR;
+        private int lastOldSet = OfficeSets.EMPTY;
+        private int lastNewSet = OfficeSets.EMPTY;
+
+        SetWriter(int table) {
+            this.table = table;
+            target = tables.get(table);
+        }
+
+        void editStoredRow(int row, long address, SlotEdit edit) {
+            int oldSet = target.rows.getSet(row);
+            if (editSet(row, edit) != oldSet) {
+                target.changes.recordRow(row, address, oldSet);
+            }
+        }
+
+        int editSet(int row, SlotEdit edit) {
+            int oldSet = target.rows.getSet(row);
+            if (oldSet != lastOldSet || !edit.equals(lastEdit)) {
+                lastEdit = edit;
+                lastOldSet = oldSet;
+                lastNewSet = editor.applyEdit(oldSet, edit, hash -> replaceExemplar(hash, row));
+            }
+            if (lastNewSet != oldSet) {
+                resources.getSets().retainSet(lastNewSet);
+                target.rows.sliceSets.setInt(row, lastNewSet);
+                resources.getSets().releaseSet(oldSet);
+            }
+            return lastNewSet;
+        }
+
+        /** Returns the present set of the previous exemplar. */
+        private int replaceExemplar(int hash, int row) {
+            long previous = exemplars[hash >>> -EXEMPLAR_BITS];
+            exemplars[hash >>> -EXEMPLAR_BITS] = ChangeSet.packRow(table, row);
+            return tables.get((int) (previous >>> Integer.SIZE)).rows.getSet((int) previous);
+        }
+    }
+
+    public AssignedOffices getOffices() {
+        return offices;
+    }
+
+    @Override
+    public boolean servesOffice(String officeId) {
+        return offices.getAllSlots().containsKey(officeId);
+    }
+
+    @Override
+    public @Nullable CaseFolding getOfficeIdFolding() {
+        return offices.getFolding();
+    }
+
+    @Override
+    public Definition getDefinition() {
+        return definition;
+    }
+
+    @Override
+    public int findOfficeSlot(String officeId) {
+        return offices.getSlots().getOrDefault(officeId, NOT_FOUND);
+    }
+
+    @Override
+    public Map<String, Integer> getOfficeSlots() {
+        return offices.getSlots();
+    }
+
+    @Override
+    public int getSlotLimit() {
+        return offices.getSlotLimit();
+    }
+
+    @Override
+    List<TableGraph> getTables() {
+        return tables;
+    }
+
+    @Override
+    void closeTables() {
+        tables.forEach(table -> table.changes.close());
+    }
+}

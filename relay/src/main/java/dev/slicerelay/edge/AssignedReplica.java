@@ -1,0 +1,235 @@
+package dev.slicerelay.edge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.capture.History;
+import dev.slicerelay.closure.AssignedOffices;
+import dev.slicerelay.closure.AssignedStore;
+import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.SchemaCodec;
+import dev.slicerelay.replica.StoreReplica;
+import dev.slicerelay.store.sets.SlotEdit;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a parent's {@link FeedRecord}s to an {@link AssignedStore}. An update is staged until its commit, so a slow or broken link
+ * neither delays the edge's offices nor leaves a part of a batch. Only a rebuild's first pass goes straight into the new store.
+ */
+public final class AssignedReplica extends StoreReplica<AssignedStore> {
+    private static final Logger LOG = LoggerFactory.getLogger(AssignedReplica.class);
+
+    /** Beyond this size of its decoded rows, an update is staged on disk. */
+    private static final long MAX_STAGED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    /** The objects of a decoded row. */
+    private static final int ROW_OVERHEAD_BYTES = 64;
+
+    private final DeliveryHub hub;
+    private final Path spillDirectory;
+
+    private @Nullable StagedUpdate update;
+    private @Nullable DeliveryPolicy policy;
+    private @Nullable History history;
+
+    private final class StagedUpdate implements AutoCloseable {
+        final FeedRecord.@Nullable Begin begin;
+        final Schema schema;
+        final SpillBuffer storage = new SpillBuffer(spillDirectory, 0);
+        final List<Supplier<FeedRecord>> rows = new ArrayList<>();
+        final List<Supplier<FeedRecord>> keyChanges = new ArrayList<>();
+        long heapBytes;
+
+        StagedUpdate(FeedRecord.@Nullable Begin begin) {
+            this.begin = begin;
+            schema = begin != null && begin.schema() != null
+                    ? begin.schema()
+                    : requireStore().getDefinition().schema();
+        }
+
+        Supplier<FeedRecord> stageRecord(FeedRecord record, byte[] bytes, long decodedBytes) {
+            heapBytes += decodedBytes;
+            if (heapBytes <= MAX_STAGED_HEAP_BYTES) {
+                return () -> record;
+            }
+            SpillBuffer.Handle handle = storage.writeBytes(bytes);
+            return () -> FeedCodec.decodeRecord(storage.readBytes(handle), () -> schema);
+        }
+
+        @Override
+        public void close() {
+            storage.close();
+        }
+    }
+
+    public AssignedReplica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
+        super(directory, hub, options, checkpointInterval, "its parent");
+        this.hub = hub;
+        spillDirectory = directory.resolve(LEDGER_DIRECTORY);
+        hub.allowUnconfirmedAdmission();
+    }
+
+    /** Restores the last checkpoint and returns its position, or {@link Position#NONE}. */
+    public Position openCheckpoint() {
+        return openStore(AssignedStore::open);
+    }
+
+    Subscription createSubscription() {
+        Published<AssignedStore> current = getPublished();
+        return current == null
+                ? Subscription.EMPTY
+                : new Subscription(
+                        current.ledger().getHead(),
+                        SchemaCodec.hashSchema(current.ledger().getSchema()),
+                        current.store().getOffices());
+    }
+
+    void discardUpdate() {
+        try (StagedUpdate _ = update) {
+            update = null;
+        }
+    }
+
+    void maintainPublishedStore() {
+        if (getPublished() != null) {
+            maintainStore();
+        }
+    }
+
+    void applyRecord(byte[] bytes) {
+        switch (FeedCodec.decodeRecord(bytes, () -> openUpdate().schema)) {
+            case FeedRecord.Begin begin -> beginTransfer(begin);
+            case FeedRecord.Rows rows
+            when rows.kind() == FeedRecord.RowKind.LOAD -> {
+                requireStore().loadRows(rows.table(), rows.values(), rows.edits());
+                countLoadedRows(rows.values().size());
+            }
+            case FeedRecord.Rows rows ->
+                openUpdate().rows.add(openUpdate().stageRecord(rows, bytes, estimateBytes(rows)));
+            case FeedRecord.KeyChanges keys ->
+                openUpdate()
+                        .keyChanges
+                        .add(openUpdate()
+                                .stageRecord(
+                                        keys,
+                                        bytes,
+                                        bytes.length
+                                                + 2L
+                                                        * ROW_OVERHEAD_BYTES
+                                                        * keys.changes().size()));
+            case FeedRecord.Commit commit -> {
+                commitUpdate(openUpdate(), commit);
+                discardUpdate();
+            }
+            case FeedRecord.Policy next -> setPolicy(next.policy());
+            case FeedRecord.Confirmation confirmation -> {
+                history = confirmation.history() != null ? confirmation.history() : requireNonNull(history);
+                confirmCurrent(confirmation.pollNanos(), history);
+            }
+        }
+    }
+
+    private static long estimateBytes(FeedRecord.Rows rows) {
+        long byteCount = 0;
+        for (int row = 0; row < rows.values().size(); row++) {
+            SlotEdit edit = rows.edits().get(row);
+            byteCount += (long) ROW_OVERHEAD_BYTES + rows.values().get(row).length;
+            if (row == 0 || !edit.equals(rows.edits().get(row - 1))) {
+                byteCount += (long) ROW_OVERHEAD_BYTES
+                        + (edit.added().size() + edit.removed().size()) / Byte.SIZE;
+            }
+        }
+        return byteCount;
+    }
+
+    private StagedUpdate openUpdate() {
+        StagedUpdate current = update;
+        if (current == null) {
+            current = new StagedUpdate(null);
+            update = current;
+        }
+        return current;
+    }
+
+    private void beginTransfer(FeedRecord.Begin begin) {
+        discardUpdate();
+        if (begin.from().equals(Position.NONE)) {
+            LOG.info("Copying the rows of this edge's offices from its parent");
+            createStore((directory, threading) ->
+                    AssignedStore.create(directory, requireNonNull(begin.schema()), threading));
+        } else if (!begin.from().equals(requireStore().getPosition())) {
+            throw new MalformedDataException("an update starts at " + begin.from() + ", and the store is at "
+                    + requireStore().getPosition());
+        }
+        update = new StagedUpdate(begin);
+    }
+
+    private void commitUpdate(StagedUpdate staged, FeedRecord.Commit commit) {
+        AssignedStore store = requireStore();
+        if (commit.position().horizon() <= store.getPosition().horizon()) {
+            throw new MalformedDataException(
+                    "an update ends at " + commit.position() + ", and the store is at " + store.getPosition());
+        }
+        DeliveryPolicy nextPolicy = commit.policy();
+        if (getPublished() == null) {
+            store.finishLoad();
+        } else {
+            // A pause takes effect before the batch, and a resume after it.
+            if (nextPolicy != null) {
+                applyPolicy(policy == null ? nextPolicy : nextPolicy.withPausesOf(policy));
+            }
+            FeedRecord.Begin begin = staged.begin;
+            if (begin != null && begin.schema() != null) {
+                changeLayout(locked -> locked.changeSchema(staged.schema, begin.replacedTables()));
+            }
+        }
+        staged.rows.forEach(record -> writeRows((FeedRecord.Rows) record.get()));
+        AssignedOffices previousOffices = store.getOffices();
+        if (commit.offices() != null) {
+            lockStore().assignOffices(commit.offices());
+        }
+        commitStore(commit.position(), ledger -> {
+            // The parent has sent no earlier key of a new office's rows.
+            if (store.getSlotLimit() > previousOffices.getSlotLimit()) {
+                ledger.getKeyLog().discardCompleteness(Long.MAX_VALUE);
+            }
+            for (Supplier<FeedRecord> record : staged.keyChanges.reversed()) {
+                ledger.getKeyLog()
+                        .importChanges(
+                                ((FeedRecord.KeyChanges) record.get()).changes().reversed(), commit.position());
+            }
+            if (commit.offices() != null) {
+                hub.endUnservedSessions(ledger);
+            }
+        });
+        if (nextPolicy != null) {
+            setPolicy(nextPolicy);
+        }
+    }
+
+    private void writeRows(FeedRecord.Rows rows) {
+        if (rows.kind() == FeedRecord.RowKind.KEY) {
+            lockStore().editRows(rows.table(), rows.values(), rows.edits());
+        } else {
+            lockStore().upsertRows(rows.table(), rows.values(), rows.edits());
+        }
+        countChanges(rows.values().size());
+    }
+
+    private void setPolicy(DeliveryPolicy next) {
+        policy = next;
+        applyPolicy(next);
+    }
+}

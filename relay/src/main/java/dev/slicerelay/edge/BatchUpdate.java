@@ -1,0 +1,150 @@
+package dev.slicerelay.edge;
+
+import dev.slicerelay.closure.ChangeProjection;
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.edge.FeedRecord.RowKind;
+import dev.slicerelay.ledger.window.Batch;
+import dev.slicerelay.ledger.window.BatchWindow;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.store.sets.SlotEdit;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch of the parent, as the offices of a scope lose, gain and keep its rows.
+ *
+ * <p>A change set does not name the offices that keep an unchanged row, so the store's head supplies them for the gained rows
+ * that no later batch has touched. That saves the image of a row that the edge has. It also lets all products of a list share one
+ * edit, which adds every office that gains the list, although each product is new to other ones of them.
+ */
+final class BatchUpdate implements Update {
+    private static final int BLOCKS_PER_STEP = ChunkCodec.MAX_ROW_COUNT / ChangeSet.BLOCK_SIZE;
+
+    /** The head is read only if the gains justify a search of each later batch. */
+    private static final int MIN_LATER_BATCH_COUNT = 8;
+
+    private final ParentStore parent;
+    private final Scope scope;
+    private final BatchWindow.Pin pin;
+    private final Batch batch;
+    private final ChangeSet changes;
+    private final ChangeProjection projection;
+    private int nextBlock;
+
+    private static final class Entry {
+        final int index;
+        final int table;
+        final BitSet lost;
+        BitSet gained;
+        boolean needsImage;
+
+        Entry(int index, int table, BitSet lost, BitSet gained, boolean needsImage) {
+            this.index = index;
+            this.table = table;
+            this.lost = lost;
+            this.gained = gained;
+            this.needsImage = needsImage;
+        }
+    }
+
+    /** {@code batch} follows {@code pin}, which the caller keeps active during each call. */
+    BatchUpdate(ParentStore parent, Scope scope, BatchWindow.Pin pin, Batch batch) {
+        this.parent = parent;
+        this.scope = scope;
+        this.pin = pin;
+        this.batch = batch;
+        changes = batch.getChanges();
+        projection = new ChangeProjection(changes, scope.getMapping());
+    }
+
+    @Override
+    public void collectRows(RowQueue rows) {
+        List<Entry> entries = new ArrayList<>();
+        List<Entry> gains = new ArrayList<>();
+        int endBlock = Math.min(changes.getBlockCount(), nextBlock + BLOCKS_PER_STEP);
+        projection.scanBlocks(nextBlock, endBlock, (index, lost, gained, isUpdated) -> {
+            int table = parent.findTable(changes, index);
+            if (table != Slices.NOT_FOUND) {
+                boolean keepsVersion = changes.getOldAddress(index) == changes.getNewAddress(index);
+                boolean needsImage = isUpdated || (!gained.isEmpty() && (!keepsVersion || lost.isEmpty()));
+                entries.add(new Entry(index, table, lost, gained, needsImage));
+                if (keepsVersion && !gained.isEmpty()) {
+                    gains.add(entries.getLast());
+                }
+            }
+        });
+        nextBlock = endBlock;
+        if (!gains.isEmpty()) {
+            parent.readHead(() -> findLaterRows(gains).ifPresent(laterRows -> simplifyGains(gains, laterRows)));
+        }
+        for (Entry entry : entries) {
+            rows.addRow(
+                    entry.table,
+                    entry.needsImage ? RowKind.IMAGE : RowKind.KEY,
+                    entry.needsImage ? changes.getNewAddress(entry.index) : changes.getOldAddress(entry.index),
+                    new SlotEdit(false, entry.lost, entry.gained));
+        }
+        rows.finishGroup(pin);
+    }
+
+    /** Returns the packed rows in the range of {@code gains} that later batches have changed, or nothing if that costs too much. */
+    private Optional<LongSet> findLaterRows(List<Entry> gains) {
+        long firstRow = changes.getPackedRow(gains.getFirst().index);
+        long lastRow = changes.getPackedRow(gains.getLast().index);
+        LongSet laterRows = new LongOpenHashSet();
+        int remainingCount = MIN_LATER_BATCH_COUNT + gains.size();
+        for (Batch later = batch.getNext(); later != null; later = later.getNext()) {
+            ChangeSet laterChanges = later.getChanges();
+            int fromEntry = laterChanges.findEntry(0, firstRow);
+            int toEntry = laterChanges.findEntry(fromEntry, lastRow + 1);
+            if (--remainingCount < 0 || laterRows.size() + toEntry - fromEntry > 4 * ChunkCodec.MAX_ROW_COUNT) {
+                return Optional.empty();
+            }
+            for (int entry = fromEntry; entry < toEntry; entry++) {
+                laterRows.add(laterChanges.getPackedRow(entry));
+            }
+        }
+        return Optional.of(laterRows);
+    }
+
+    private void simplifyGains(List<Entry> gains, LongSet laterRows) {
+        BitSet gainers = new BitSet();
+        gains.forEach(entry -> gainers.or(entry.gained));
+        BitSet shared = new BitSet();
+        for (Entry entry : gains) {
+            if (laterRows.contains(changes.getPackedRow(entry.index))) {
+                continue;
+            }
+            BitSet holders = parent.projectRow(scope.getProjection(), entry.table, changes.getRow(entry.index));
+            entry.needsImage &= containsAll(entry.gained, holders);
+            if (!containsAll(shared, entry.gained) || !containsAll(holders, shared)) {
+                shared = (BitSet) holders.clone();
+                shared.and(gainers);
+            }
+            entry.gained = shared;
+        }
+    }
+
+    private static boolean containsAll(BitSet set, BitSet subset) {
+        BitSet missing = (BitSet) subset.clone();
+        missing.andNot(set);
+        return missing.isEmpty();
+    }
+
+    @Override
+    public @Nullable Position findTarget() {
+        return nextBlock < changes.getBlockCount() ? null : batch.getPosition();
+    }
+
+    @Override
+    public Scope getScope() {
+        return scope;
+    }
+}

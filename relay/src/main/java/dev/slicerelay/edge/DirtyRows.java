@@ -1,0 +1,141 @@
+package dev.slicerelay.edge;
+
+import dev.slicerelay.closure.ChangeProjection;
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.store.sets.SlotEdit;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The rows that an edge may have in another state than the parent: their ids, and the keys of those that an office has lost, because
+ * an id outlives its row only for a time. One thread uses it at a time.
+ */
+final class DirtyRows implements AutoCloseable {
+    private static final int KEY_BLOCK_BYTES = 16 << 10;
+
+    private final ParentStore parent;
+    private final List<RoaringBitmap> dirtyRows;
+
+    /** The rows that were sent whole, and have not changed since. A row's key may be queued many times. */
+    private final List<RoaringBitmap> sentRows;
+
+    private final SpillBuffer storage;
+    private final Deque<SpillBuffer.Handle> keyBlocks = new ArrayDeque<>();
+    private final ByteWriter openKeys = new ByteWriter();
+    private final LostKeys lostKeys;
+
+    /** {@code lostKeys} also receives each queued key. */
+    DirtyRows(ParentStore parent, LostKeys lostKeys) {
+        this.parent = parent;
+        this.lostKeys = lostKeys;
+        storage = parent.getLedger().createSpillBuffer();
+        dirtyRows = Stream.generate(RoaringBitmap::new)
+                .limit(parent.getSchema().tables().size())
+                .toList();
+        sentRows = Stream.generate(RoaringBitmap::new).limit(dirtyRows.size()).toList();
+    }
+
+    boolean containsRow(int table, int row) {
+        return dirtyRows.get(table).contains(row);
+    }
+
+    void addRow(int table, int row) {
+        dirtyRows.get(table).add(row);
+    }
+
+    void addMoves(int table, RoaringBitmap rows, List<byte[]> keys) {
+        dirtyRows.get(table).or(rows);
+        keys.forEach(key -> addKey(table, key));
+    }
+
+    void addBatch(ChangeSet changes, Scope scope) {
+        new ChangeProjection(changes, scope.getMapping())
+                .scanBlocks(0, changes.getBlockCount(), (entry, lost, _, _) -> {
+                    int table = parent.findTable(changes, entry);
+                    if (table != Slices.NOT_FOUND) {
+                        addRow(table, changes.getRow(entry));
+                        if (!lost.isEmpty()) {
+                            addKey(table, parent.readKey(table, changes.getOldAddress(entry)));
+                        }
+                    }
+                });
+    }
+
+    private void addKey(int table, byte[] key) {
+        lostKeys.addKey(table, key);
+        openKeys.writeVarint(table);
+        openKeys.writeBytes(key);
+        if (openKeys.size() >= KEY_BLOCK_BYTES) {
+            keyBlocks.add(storage.writeBytes(openKeys.toByteArray()));
+            openKeys.clear();
+        }
+    }
+
+    /** An id may have passed to another row outside the previous scope. */
+    void onScopeChanged() {
+        sentRows.forEach(RoaringBitmap::clear);
+    }
+
+    /** Queues the state of some rows, and returns whether none is left. The store must be at the last added batch. */
+    boolean collectRows(Scope scope, RowQueue rows) {
+        if (!keyBlocks.isEmpty()) {
+            collectKeys(storage.readBytes(keyBlocks.remove()), scope, rows);
+            return false;
+        }
+        collectKeys(openKeys.toByteArray(), scope, rows);
+        openKeys.clear();
+        int remainingCount = ChunkCodec.MAX_ROW_COUNT;
+        for (int table = 0; table < dirtyRows.size(); table++) {
+            for (int row : dirtyRows.get(table).limit(remainingCount).toArray()) {
+                var _ = collectRow(table, row, scope, rows);
+                remainingCount--;
+            }
+            if (!dirtyRows.get(table).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void collectKeys(byte[] block, Scope scope, RowQueue rows) {
+        for (ByteReader input = new ByteReader(block); input.hasRemaining(); ) {
+            int table = (int) input.readVarint();
+            byte[] key = input.readBytes();
+            int row = parent.getStore().findRow(table, key);
+            if (row == Slices.NOT_FOUND || !collectRow(table, row, scope, rows)) {
+                rows.addDelete(table, key);
+            }
+        }
+    }
+
+    /** Returns false if no office of the scope has the row. */
+    private boolean collectRow(int table, int row, Scope scope, RowQueue rows) {
+        boolean wasDirty = dirtyRows.get(table).checkedRemove(row);
+        BitSet holders = parent.projectRow(scope.getProjection(), table, row);
+        if (holders.isEmpty()) {
+            return false;
+        }
+        if (sentRows.get(table).checkedAdd(row) || wasDirty) {
+            rows.addRow(
+                    table,
+                    FeedRecord.RowKind.IMAGE,
+                    parent.getStore().getAddress(table, row),
+                    SlotEdit.replaceWith(holders));
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        storage.close();
+    }
+}

@@ -1,0 +1,366 @@
+package dev.slicerelay.edge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.capture.History;
+import dev.slicerelay.closure.AssignedOffices;
+import dev.slicerelay.keys.KeyChange;
+import dev.slicerelay.ledger.window.Batch;
+import dev.slicerelay.ledger.window.BatchWindow;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.SchemaCodec;
+import dev.slicerelay.replica.StoreReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Produces the {@link FeedRecord}s for one edge: every batch while the edge can follow the batches in memory, and otherwise a
+ * {@link StateTransfer}. One thread uses it at a time, and any thread may call {@link #addPoll}.
+ *
+ * <p>The edge's offices are read after each batch or state that is sent for them. They already reflect it then, so an edge gets
+ * nothing that was committed after its office left.
+ */
+final class FeedProducer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedProducer.class);
+
+    private static final int MAX_STEP_BYTES = 256 << 10;
+    private static final int MAX_STEP_LENGTH = 64;
+    private static final int MAX_POLL_COUNT = 128;
+
+    /** A parent that has not been confirmed for this long starts no rebuild, as an edge starts no first load. */
+    private static final long MAX_CONFIRMATION_AGE_NANOS =
+            Duration.ofSeconds(15).toNanos();
+
+    /** An update needs a later horizon. If the offices change on an idle source and none follows, the edge is rebuilt. */
+    private static final long HORIZON_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** An edge that has allocated this many more slots than twice its offices is rebuilt, which makes its sets small again. */
+    private static final int MAX_SPARE_SLOT_COUNT = 4096;
+
+    private final String edgeName;
+    private final StoreReplica<?> replica;
+    private final Supplier<Set<String>> officeIds;
+    private final LongSupplier nanoClock;
+    private final Subscription subscription;
+    private final long connectedNanos;
+    private final Queue<Poll> polls = new ArrayBlockingQueue<>(MAX_POLL_COUNT);
+
+    /** By horizon, the edge's time of the latest poll that it covers. */
+    private final NavigableMap<Long, Long> coveredPolls = new TreeMap<>();
+
+    private final List<byte[]> records = new ArrayList<>();
+    private long stepBytes;
+
+    /** Null until the parent has judged the subscription. */
+    private @Nullable SchemaStream stream;
+
+    private @Nullable DeliveryPolicy sentPolicy;
+    private @Nullable History sentHistory;
+    private OptionalLong horizonWaitNanos = OptionalLong.empty();
+
+    private record Poll(long receivedNanos, long sentNanos) {}
+
+    /** The records of one step. {@code hasMore} is false if the next step has no work until the parent advances. */
+    record Step(List<byte[]> records, boolean hasMore) {}
+
+    FeedProducer(
+            String edgeName,
+            StoreReplica<?> replica,
+            Supplier<Set<String>> officeIds,
+            LongSupplier nanoClock,
+            Subscription subscription) {
+        this.edgeName = edgeName;
+        this.replica = replica;
+        this.officeIds = officeIds;
+        this.nanoClock = nanoClock;
+        this.subscription = subscription;
+        connectedNanos = nanoClock.getAsLong();
+    }
+
+    /** A poll that finds the queue full stays unanswered. */
+    void addPoll(long sentNanos) {
+        var _ = polls.offer(new Poll(nanoClock.getAsLong(), sentNanos));
+    }
+
+    /** Returns whether the parent has closed the store that this producer reads. */
+    boolean isStoreClosed() {
+        StoreReplica.Published<?> published = replica.getPublished();
+        return stream != null && (published == null || !published.store().equals(stream.parent.getStore()));
+    }
+
+    Step runStep() {
+        records.clear();
+        stepBytes = 0;
+        boolean hasMore = stream != null || tryStart();
+        for (int count = 0; hasMore && count < MAX_STEP_LENGTH && stepBytes < MAX_STEP_BYTES; count++) {
+            if (isStoreClosed()) {
+                throw new IllegalStateException("the store was closed");
+            }
+            SchemaStream current = requireNonNull(stream);
+            try {
+                hasMore = current.advance();
+            } catch (ParentStore.ObsoleteUpdateException e) {
+                LOG.debug("Starting the update of edge {} again, because {}", edgeName, e.getMessage());
+                current.close();
+                stream = new SchemaStream(requireNonNull(replica.getPublished()), current.edge, false);
+            }
+        }
+        if (stream != null) {
+            stream.suspendPins();
+        }
+        return new Step(List.copyOf(records), hasMore);
+    }
+
+    /** Judges the edge's position. Only a confirmation since the connection was made shows that the source has lost it. */
+    private boolean tryStart() {
+        StoreReplica.Published<?> published = replica.getPublished();
+        StoreReplica.Confirmation confirmation = replica.getConfirmation();
+        if (published == null || confirmation == null || !confirmation.store().equals(published.store())) {
+            return false;
+        }
+        Position position = subscription.position();
+        boolean isInHistory = confirmation.history().containsPosition(position)
+                && published.ledger().matchesPosition(position);
+        if (isInHistory
+                ? position.horizon() > published.ledger().getHead().horizon()
+                : !position.equals(Position.NONE) && confirmation.asOfNanos() - connectedNanos <= 0) {
+            return false;
+        }
+        boolean isCompact =
+                subscription.offices().getSlotLimit() <= 2 * officeIds.get().size() + MAX_SPARE_SLOT_COUNT;
+        Subscription usable = isInHistory && isCompact ? subscription : Subscription.EMPTY;
+        stream = new SchemaStream(
+                published,
+                new EdgeState(
+                        usable.position(), usable.schemaHash(), Scope.fromOffices(published.store(), usable.offices())),
+                true);
+        return true;
+    }
+
+    /** What the edge has committed. */
+    private record EdgeState(Position position, long schemaHash, Scope scope) {}
+
+    /** The updates under one schema of the parent. */
+    private final class SchemaStream implements AutoCloseable {
+        private final ParentStore parent;
+        private final long schemaHash;
+        private final RowQueue rows;
+        private final LostKeys lostKeys;
+        private EdgeState edge;
+
+        /** At the edge's position, while the edge can follow the batches. */
+        private BatchWindow.@Nullable Pin pin;
+
+        private @Nullable Update update;
+        private @Nullable KeyChangeFilter keyChanges;
+
+        /** {@code mayFollow} is false if the edge may have a part of an update, which only a state transfer discards. */
+        SchemaStream(StoreReplica.Published<?> published, EdgeState edge, boolean mayFollow) {
+            this.edge = edge;
+            parent = new ParentStore(published);
+            schemaHash = SchemaCodec.hashSchema(parent.getSchema());
+            rows = new RowQueue(parent);
+            lostKeys = new LostKeys(parent);
+            if (mayFollow
+                    && edge.schemaHash() == schemaHash
+                    && parent.getLedger().findTablesToCompare(edge.position()).isEmpty()) {
+                pin = parent.getLedger().pinHorizon(edge.position().horizon());
+            }
+        }
+
+        /** Does a bounded amount of work, or returns false if there is none. */
+        boolean advance() {
+            parent.checkSchema();
+            if (pin != null && !pin.tryResume()) {
+                throw new ParentStore.ObsoleteUpdateException("the edge's batches were evicted");
+            }
+            Update current = update;
+            if (current == null) {
+                return startUpdate();
+            }
+            Position target = current.findTarget();
+            if (rows.isFull() || (target != null && !rows.isEmpty())) {
+                addRecord(rows.pollRecord());
+            } else if (target == null) {
+                current.collectRows(rows);
+            } else if (!addKeyChanges(current, target)) {
+                commitUpdate(current, target);
+            }
+            return true;
+        }
+
+        private boolean startUpdate() {
+            BatchWindow.Pin start = pin;
+            if (start == null) {
+                return startTransfer();
+            }
+            Batch next = start.getBatch().getNext();
+            parent.checkSchema();
+            DeliveryPolicy policy = parent.findPolicy(edge.position().horizon());
+            Scope scope = edge.scope();
+            if (policy == null
+                    || !scope.matchesOffices(officeIds.get())
+                    || (next != null
+                            && IntStream.of(next.getChanges().getToggledSlots())
+                                    .anyMatch(scope.getMapping().getSlots()::get))) {
+                throw new ParentStore.ObsoleteUpdateException("the edge's offices have changed");
+            }
+            if (!policy.equals(sentPolicy)) {
+                sentPolicy = policy;
+                addRecord(new FeedRecord.Policy(scope.restrictPolicy(policy)));
+            }
+            confirmPolls();
+            update = next == null ? null : new BatchUpdate(parent, scope, start, next);
+            return update != null;
+        }
+
+        private boolean startTransfer() {
+            StoreReplica.Confirmation confirmation = replica.getConfirmation();
+            if (confirmation == null) {
+                return false;
+            }
+            if (parent.getLedger().getHead().horizon() > edge.position().horizon()) {
+                horizonWaitNanos = OptionalLong.empty();
+                if (!edge.position().equals(Position.NONE) && tryBeginTransfer(edge)) {
+                    return true;
+                }
+            } else {
+                horizonWaitNanos = OptionalLong.of(horizonWaitNanos.orElseGet(nanoClock));
+                if (confirmation.asOfNanos() - horizonWaitNanos.getAsLong() < HORIZON_TIMEOUT_NANOS) {
+                    return false;
+                }
+            }
+            if (nanoClock.getAsLong() - confirmation.asOfNanos() > MAX_CONFIRMATION_AGE_NANOS) {
+                return false;
+            }
+            LOG.info("Sending edge {} all rows of its offices", edgeName);
+            return tryBeginTransfer(
+                    new EdgeState(Position.NONE, 0, Scope.fromOffices(parent.getStore(), AssignedOffices.NONE)));
+        }
+
+        private boolean tryBeginTransfer(EdgeState from) {
+            StateTransfer transfer = new StateTransfer(parent, officeIds, from.scope(), from.position(), lostKeys);
+            update = transfer;
+            if (!transfer.tryStart()) {
+                close();
+                return false;
+            }
+            edge = from;
+            boolean sendsSchema = from.position().equals(Position.NONE)
+                    || from.schemaHash() != schemaHash
+                    || !transfer.getReplacedTables().isEmpty();
+            addRecord(new FeedRecord.Begin(
+                    from.position(), sendsSchema ? parent.getSchema() : null, transfer.getReplacedTables()));
+            return true;
+        }
+
+        /** Returns false once the update has no further key changes. */
+        private boolean addKeyChanges(Update current, Position target) {
+            long fromHorizon = edge.position().horizon();
+            if (keyChanges == null
+                    && fromHorizon > 0
+                    && parent.getLedger().getKeyLog().hasChanges(fromHorizon)) {
+                keyChanges = new KeyChangeFilter(parent, current.getScope(), lostKeys, fromHorizon, target.horizon());
+            }
+            if (keyChanges == null || !keyChanges.hasChanges()) {
+                return false;
+            }
+            List<KeyChange> changes = keyChanges.readChanges(
+                    current instanceof StateTransfer transfer
+                            ? transfer.resumeTarget()
+                            : requireNonNull(pin).getBatch());
+            if (!changes.isEmpty()) {
+                addRecord(new FeedRecord.KeyChanges(changes));
+            }
+            return true;
+        }
+
+        private void commitUpdate(Update current, Position target) {
+            Scope scope = current.getScope();
+            DeliveryPolicy policy = null;
+            if (current instanceof StateTransfer) {
+                sentPolicy = parent.findPolicy(target.horizon());
+                if (sentPolicy == null) {
+                    throw new ParentStore.ObsoleteUpdateException(
+                            "the policy of horizon " + target.horizon() + " was evicted");
+                }
+                policy = scope.restrictPolicy(sentPolicy);
+            }
+            boolean sendsOffices =
+                    !scope.equals(edge.scope()) || edge.position().equals(Position.NONE);
+            addRecord(new FeedRecord.Commit(target, sendsOffices ? scope.getOffices() : null, policy));
+            edge = new EdgeState(target, schemaHash, scope);
+            lostKeys.onCommit(target);
+            BatchWindow.Pin next = parent.getLedger().pinHorizon(target.horizon());
+            close();
+            pin = next;
+        }
+
+        private void confirmPolls() {
+            StoreReplica.Confirmation confirmation = replica.getConfirmation();
+            if (confirmation == null || !confirmation.store().equals(parent.getStore())) {
+                return;
+            }
+            while (!polls.isEmpty()
+                    && confirmation.asOfNanos() - polls.element().receivedNanos() >= 0) {
+                coveredPolls.put(confirmation.horizon(), polls.remove().sentNanos());
+            }
+            NavigableMap<Long, Long> reached =
+                    coveredPolls.headMap(edge.position().horizon(), true);
+            if (!reached.isEmpty()) {
+                History history = confirmation.history();
+                addRecord(new FeedRecord.Confirmation(
+                        reached.lastEntry().getValue(), history.equals(sentHistory) ? null : history));
+                sentHistory = history;
+                reached.clear();
+            }
+        }
+
+        private void addRecord(FeedRecord record) {
+            records.add(FeedCodec.encodeRecord(record, parent.getSchema()));
+            stepBytes += records.getLast().length;
+        }
+
+        void suspendPins() {
+            if (pin != null) {
+                pin.suspend();
+            }
+            if (update instanceof StateTransfer transfer) {
+                transfer.suspendPin();
+            }
+        }
+
+        /** Releases the update and the pin. The stream stays usable, and continues with a state transfer. */
+        @Override
+        public void close() {
+            try (rows;
+                    Update _ = update;
+                    BatchWindow.Pin _ = pin) {
+                update = null;
+                keyChanges = null;
+                pin = null;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        if (stream != null) {
+            stream.close();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.slicerelay.edge;
+
+import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.closure.TableStore;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.replica.StoreReplica;
+import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SetProjection;
+import java.util.BitSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The store that a parent reads for an edge, under one schema. Thread-safe. */
+record ParentStore(StoreReplica.Published<?> published) {
+    /** The store has changed its schema, or no longer has the changes that an update needs. The update starts again. */
+    static final class ObsoleteUpdateException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        ObsoleteUpdateException(String message) {
+            super(message);
+        }
+    }
+
+    TableStore getStore() {
+        return published.store();
+    }
+
+    Ledger getLedger() {
+        return published.ledger();
+    }
+
+    Schema getSchema() {
+        return getLedger().getSchema();
+    }
+
+    /** Returns the index of the entry's table, or {@link Slices#NOT_FOUND} if offices do not have it. */
+    int findTable(ChangeSet changes, int entry) {
+        return getLedger().getTableIndexes().findIndex(changes.getTableId(entry));
+    }
+
+    byte[] readKey(int table, long address) {
+        return RowWriter.extractKey(
+                getSchema().getTable(table), getLedger().getImages().readImage(address));
+    }
+
+    /** Returns the policy of the batch after {@code horizon}, with the pauses that have begun since, or null if it is not known. */
+    @Nullable
+    DeliveryPolicy findPolicy(long horizon) {
+        Map.Entry<Long, DeliveryPolicy> entry = published.policies().floorEntry(horizon);
+        if (entry == null) {
+            return null;
+        }
+        DeliveryPolicy latest = published.policies().lastEntry().getValue();
+        return latest.equals(entry.getValue()) ? latest : entry.getValue().withPausesOf(latest);
+    }
+
+    /** Passing this check shows that every batch that was seen before it has this schema. */
+    void checkSchema() {
+        if (getLedger().hasSuccessor()) {
+            throw new ObsoleteUpdateException("the schema has changed");
+        }
+    }
+
+    /** Runs {@code reader} while the store is at the ledger's head. */
+    void readHead(Runnable reader) {
+        published.readLock().lock();
+        try {
+            checkSchema();
+            reader.run();
+        } finally {
+            published.readLock().unlock();
+        }
+    }
+
+    /** Returns the targets of the offices that have the row, which may be {@link Slices#NOT_FOUND}. Only for {@link #readHead}. */
+    BitSet projectRow(SetProjection projection, int table, int row) {
+        return projection.projectSet(
+                row == Slices.NOT_FOUND ? OfficeSets.EMPTY : getStore().getSet(table, row));
+    }
+}

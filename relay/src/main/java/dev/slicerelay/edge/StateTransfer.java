@@ -1,0 +1,303 @@
+package dev.slicerelay.edge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.edge.FeedRecord.RowKind;
+import dev.slicerelay.ledger.log.ScopeHistory;
+import dev.slicerelay.ledger.window.Batch;
+import dev.slicerelay.ledger.window.BatchWindow;
+import dev.slicerelay.ledger.window.ImagePrefetcher;
+import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.store.rows.RowImages;
+import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.sets.SlotMapping;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Takes an edge to the parent's head from any state: an empty store, an old position, another schema or other offices.
+ *
+ * <p>It holds no snapshot. Each step sends rows as they are at the head, and a row that a later batch changes becomes
+ * {@linkplain DirtyRows dirty} and is sent again. The transfer ends with the step that leaves no dirty row. The invariant: a row that is
+ * neither dirty nor ahead of a {@link Scan} is, at the edge, as it is at the pinned horizon, for the offices of the scope.
+ *
+ * <p>An office that leaves the scope needs no row, because the edge removes its slot from all sets at the commit.
+ */
+final class StateTransfer implements Update {
+    private static final int RANGE_ROW_COUNT = SliceView.RANGE_ROW_COUNT;
+
+    /** Up to this many offices are scanned one by one, which skips most pages and reads no other office's sets. */
+    private static final int MAX_SINGLY_SCANNED_COUNT = 8;
+
+    private final ParentStore parent;
+    private final Supplier<Set<String>> officeIds;
+    private final Position from;
+    private final BitSet allTables = new BitSet();
+    private final BitSet replacedTables;
+    private final DirtyRows dirtyRows;
+    private final Deque<Scan> scans = new ArrayDeque<>();
+    private Scope scope;
+
+    /** The dirty rows include all changes up to this horizon. */
+    private BatchWindow.Pin pin;
+
+    private @Nullable Position target;
+
+    /**
+     * A pass over the stored rows of some tables, for some of the edge's slots. It marks the versions after {@code changedAfter} as
+     * dirty or, if that is negative, adds the slots to their rows.
+     */
+    private static final class Scan {
+        final BitSet tables;
+        final BitSet targets;
+        final long changedAfter;
+        final boolean isLoad;
+        int table;
+        int nextRow;
+
+        /** The rows of the last range that are still to be added. */
+        RoaringBitmap rangeRows = new RoaringBitmap();
+
+        Scan(BitSet tables, BitSet targets, long changedAfter, boolean isLoad) {
+            this.tables = tables;
+            this.targets = targets;
+            this.changedAfter = changedAfter;
+            this.isLoad = isLoad;
+            table = targets.isEmpty() ? -1 : tables.nextSetBit(0);
+        }
+    }
+
+    /** Prepares a transfer to an edge that has {@code edgeScope} at {@code from}, or nothing at {@link Position#NONE}. */
+    StateTransfer(
+            ParentStore parent, Supplier<Set<String>> officeIds, Scope edgeScope, Position from, LostKeys lostKeys) {
+        this.parent = parent;
+        this.officeIds = officeIds;
+        this.from = from;
+        dirtyRows = new DirtyRows(parent, lostKeys);
+        scope = edgeScope;
+        allTables.set(0, parent.getSchema().tables().size());
+        replacedTables =
+                from.equals(Position.NONE) ? allTables : parent.getLedger().findTablesToCompare(from);
+        pin = parent.getLedger().pinHead();
+    }
+
+    /** Finds what has changed since the edge's position, or returns false if the membership log does not reach back that far. */
+    boolean tryStart() {
+        BitSet keptTables = (BitSet) allTables.clone();
+        keptTables.andNot(replacedTables);
+        if (!from.equals(Position.NONE) && !tryAddHistory(from.horizon(), keptTables)) {
+            return false;
+        }
+        parent.readHead(() -> {
+            followBatches();
+            BitSet joinedTargets = addOffices();
+            scans.add(new Scan(replacedTables, scope.getMapping().getTargets(), -1, from.equals(Position.NONE)));
+            scans.add(new Scan(keptTables, joinedTargets, -1, false));
+        });
+        pin.suspend();
+        return true;
+    }
+
+    BitSet getReplacedTables() {
+        return replacedTables;
+    }
+
+    /** Marks what has changed in {@code tables} between {@code fromHorizon} and the pinned horizon. */
+    private boolean tryAddHistory(long fromHorizon, BitSet tables) {
+        parent.checkSchema();
+        ScopeHistory history = parent.getLedger()
+                .openScopeHistory(fromHorizon, pin.getPosition().horizon());
+        retainOffices(new BitSet());
+        if (!history.scanMoves(new BitSet(), (_, _, _) -> {})) {
+            return false;
+        }
+        retainOffices(history.findToggledSlots(scope.getMapping().getSlots()));
+        scans.addFirst(new Scan(tables, scope.getMapping().getTargets(), fromHorizon, false));
+        return history.scanMoves(scope.getMapping().getSlots(), (table, rows, keys) -> {
+            if (tables.get(table)) {
+                dirtyRows.addMoves(table, rows, keys);
+            }
+        });
+    }
+
+    @Override
+    public void collectRows(RowQueue rows) {
+        if (!pin.tryResume()) {
+            long fromHorizon = pin.getPosition().horizon();
+            pin = parent.getLedger().pinHead();
+            if (!tryAddHistory(fromHorizon, allTables)) {
+                throw new ParentStore.ObsoleteUpdateException("the membership log lacks horizon " + fromHorizon);
+            }
+        }
+        // The first call does nearly all the work, so that the writer does not wait for it.
+        followBatches();
+        LongArrayList versions = new LongArrayList();
+        parent.readHead(() -> {
+            followBatches();
+            scans.add(new Scan(allTables, addOffices(), -1, false));
+            scans.removeIf(scan -> scan.table < 0);
+            if (!scans.isEmpty()) {
+                continueScan(scans.getFirst(), rows, versions);
+            } else if (dirtyRows.collectRows(scope, rows)) {
+                target = pin.getPosition();
+            }
+        });
+        if (!versions.isEmpty()) {
+            markChangedVersions(scans.getFirst(), versions);
+        }
+        rows.finishGroup(pin);
+        pin.suspend();
+    }
+
+    /** Marks the changes up to the head, for the offices that have stayed in the scope. */
+    private void followBatches() {
+        BatchWindow.Pin head = parent.getLedger().pinHead();
+        try (BatchWindow.Pin previous = pin) {
+            pin = head;
+            parent.checkSchema();
+            List<Batch> batches = new ArrayList<>();
+            BitSet toggledSlots = new BitSet();
+            for (Batch batch = previous.getBatch(); !batch.equals(head.getBatch()); batches.add(batch)) {
+                batch = requireNonNull(batch.getNext());
+                IntStream.of(batch.getChanges().getToggledSlots()).forEach(toggledSlots::set);
+            }
+            retainOffices(toggledSlots);
+            batches.forEach(batch -> dirtyRows.addBatch(batch.getChanges(), scope));
+        }
+    }
+
+    private void retainOffices(BitSet toggledSlots) {
+        scope = scope.retainOffices(officeIds.get(), toggledSlots);
+    }
+
+    /** Returns the edge's slots of the offices that have joined. */
+    private BitSet addOffices() {
+        Set<String> ids = officeIds.get();
+        Scope previous = scope.retainOffices(ids, new BitSet());
+        scope = previous.addOffices(ids);
+        BitSet joinedTargets = new BitSet();
+        joinedTargets.set(
+                previous.getOffices().getSlotLimit(), scope.getOffices().getSlotLimit());
+        if (!joinedTargets.isEmpty()) {
+            dirtyRows.onScopeChanged();
+        }
+        return joinedTargets;
+    }
+
+    /** A scan for changed versions appends the id and the address of each candidate to {@code versions}. */
+    private void continueScan(Scan scan, RowQueue rows, LongArrayList versions) {
+        if (!scan.rangeRows.isEmpty()) {
+            addRangeRows(scan, rows);
+        } else if (scan.nextRow >= parent.getStore().getRowLimit(scan.table)) {
+            scan.table = scan.tables.nextSetBit(scan.table + 1);
+            scan.nextRow = 0;
+        } else if (scan.changedAfter >= 0) {
+            scanRange(scan, (row, address) -> {
+                versions.add(row);
+                versions.add(address);
+            });
+        } else {
+            scanRange(scan, (row, _) -> scan.rangeRows.add(row));
+            addRangeRows(scan, rows);
+        }
+    }
+
+    private void scanRange(Scan scan, Slices.RowConsumer consumer) {
+        int fromRow = scan.nextRow;
+        int toRow = fromRow + Math.min(RANGE_ROW_COUNT, Integer.MAX_VALUE - fromRow);
+        scan.nextRow = toRow;
+        SlotMapping mapping = scope.getMapping();
+        if (scan.targets.cardinality() <= MAX_SINGLY_SCANNED_COUNT) {
+            mapping.getSlots().stream()
+                    .filter(slot -> scan.targets.get(mapping.findTarget(slot)))
+                    .forEach(slot ->
+                            parent.getStore().scanRows(scan.table, fromRow, toRow, slot, scan.changedAfter, consumer));
+        } else {
+            parent.getStore()
+                    .scanSets(
+                            scan.table,
+                            fromRow,
+                            toRow,
+                            scope.getProjection()::mayHaveTargets,
+                            scan.changedAfter,
+                            consumer);
+        }
+    }
+
+    private void markChangedVersions(Scan scan, LongArrayList versions) {
+        RowImages images = parent.getLedger().getImages();
+        ImagePrefetcher prefetcher = new ImagePrefetcher(images, (row, address) -> {
+            if (images.getChangedHorizon(address) > scan.changedAfter) {
+                dirtyRows.addRow(scan.table, row);
+            }
+        });
+        for (int index = 0; index < versions.size(); index += 2) {
+            prefetcher.accept((int) versions.getLong(index), versions.getLong(index + 1));
+        }
+        prefetcher.flushRows();
+    }
+
+    private void addRangeRows(Scan scan, RowQueue rows) {
+        BitSet settledTargets = (BitSet) scope.getMapping().getTargets().clone();
+        scans.stream()
+                .filter(other -> other.tables.get(scan.table))
+                .forEach(other -> settledTargets.andNot(other.targets));
+        boolean addsAllTargets = scan.targets.equals(scope.getMapping().getTargets());
+        RoaringBitmap stepRows = scan.rangeRows.limit(ChunkCodec.MAX_ROW_COUNT);
+        scan.rangeRows = RoaringBitmap.andNot(scan.rangeRows, stepRows);
+        stepRows.forEach((int row) -> {
+            BitSet holders = parent.projectRow(scope.getProjection(), scan.table, row);
+            if (holders.intersects(scan.targets) && !dirtyRows.containsRow(scan.table, row)) {
+                BitSet added = holders;
+                if (!addsAllTargets) {
+                    added = (BitSet) holders.clone();
+                    added.and(scan.targets);
+                }
+                RowKind kind = holders.intersects(settledTargets) ? RowKind.KEY : RowKind.IMAGE;
+                rows.addRow(
+                        scan.table,
+                        scan.isLoad ? RowKind.LOAD : kind,
+                        parent.getStore().getAddress(scan.table, row),
+                        SlotEdit.addSlots(added));
+            }
+        });
+    }
+
+    @Override
+    public @Nullable Position findTarget() {
+        return target;
+    }
+
+    @Override
+    public Scope getScope() {
+        return scope;
+    }
+
+    /** Returns the batch of the target, which stays readable until the next {@link #suspendPin}, or null if it has been evicted. */
+    @Nullable
+    Batch resumeTarget() {
+        return pin.tryResume() ? pin.getBatch() : null;
+    }
+
+    void suspendPin() {
+        pin.suspend();
+    }
+
+    @Override
+    public void close() {
+        pin.close();
+        dirtyRows.close();
+    }
+}

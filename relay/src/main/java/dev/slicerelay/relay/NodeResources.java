@@ -1,0 +1,65 @@
+package dev.slicerelay.relay;
+
+import dev.slicerelay.delivery.DeliveryRuntime;
+import dev.slicerelay.edge.EdgeHub;
+import dev.slicerelay.replica.StoreReplica;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread pools and other parts of a relay or an edge, which it closes in the reverse order of their creation. */
+final class NodeResources implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeResources.class);
+
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    <T extends AutoCloseable> T addResource(T resource) {
+        resources.add(resource);
+        return resource;
+    }
+
+    DeliveryRuntime createDeliveryRuntime() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int liveThreadCount = Math.max(2, coreCount * 3 / 4);
+        int backgroundThreadCount = Math.max(2, coreCount * 3 / 8);
+        return new DeliveryRuntime(
+                System::nanoTime,
+                new SecureRandom(),
+                createExecutor("live", liveThreadCount),
+                createExecutor("large-live", liveThreadCount),
+                createExecutor("catch-up", backgroundThreadCount),
+                createExecutor("planning", backgroundThreadCount),
+                createExecutor("bulk", liveThreadCount),
+                createExecutor("audit", 2));
+    }
+
+    Executor createExecutor(String name, int threadCount) {
+        ExecutorService executor = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+        resources.add(executor::shutdownNow);
+        return executor;
+    }
+
+    EdgeHub createEdgeHub(StoreReplica<?> replica) {
+        return new EdgeHub(
+                replica,
+                System::nanoTime,
+                createExecutor("edge", Math.max(2, Runtime.getRuntime().availableProcessors())));
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.removeLast().close();
+            } catch (Exception e) {
+                LOG.warn("Cannot stop a part of the node: {}", e.toString());
+            }
+        }
+    }
+}
