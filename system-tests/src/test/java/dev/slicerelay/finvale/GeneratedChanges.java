@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 
 /** Writes of {@link GeneratedRows} in the proportions of {@link TransactionMix}, without its reassignments of lists. */
@@ -40,15 +41,25 @@ final class GeneratedChanges {
         return writes;
     }
 
-    /** Returns the writes of {@code move}, which no earlier call has got. */
     List<Consumer<SliceStore>> createMove(Move move) {
+        return reassignList(move, move.losers(), move.gainers());
+    }
+
+    /** Returns the writes that undo {@link #createMove}. */
+    List<Consumer<SliceStore>> createReversal(Move move) {
+        return reassignList(move, move.gainers(), move.losers());
+    }
+
+    private List<Consumer<SliceStore>> reassignList(Move move, List<Integer> losers, List<Integer> gainers) {
+        int list = move.list().id();
         writes = new ArrayList<>();
         int table = rows.findTable("office_price_list");
-        int list = move.list().id();
-        move.losers().forEach(office -> writes.add(createDelete(table, rows.findAssignment(office, list))));
         long firstId =
                 rows.getRowCount(table) + (long) list * dataset.getScale().officeCount();
-        move.gainers().forEach(office -> addUpsert("office_price_list", firstId + office, office, list));
+        IntToLongFunction findId =
+                office -> move.losers().contains(office) ? rows.findAssignment(office, list) : firstId + office;
+        losers.forEach(office -> writes.add(createDelete(table, findId.applyAsLong(office))));
+        gainers.forEach(office -> addUpsert("office_price_list", findId.applyAsLong(office), office, list));
         return writes;
     }
 

@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 /**
  * Measures a relay's store and first loads with {@link GeneratedRows}. Arguments: a directory, the row count, the {@link
  * GeneratedRows.Shape}, and the number of changes. It builds the store unless the directory exists. The properties {@code
- * benchmark.loads} and {@code benchmark.liveBatches} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
+ * benchmark.loads}, {@code benchmark.liveBatches} and {@code benchmark.moves} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
  *
  * <p>The ledger's clock advances as at the peak rate, so the window and the checkpoints span as many changes as in a relay.
  */
@@ -116,6 +116,7 @@ public final class StoreBenchmark {
                 measureChanges(store, ledger, changeCount);
                 measureFirstLoads(ledger);
             }
+            measureMoves(store, ledger);
         }
     }
 
@@ -199,26 +200,44 @@ public final class StoreBenchmark {
                 nanos[nanos.length / 2] / 1e6,
                 nanos[nanos.length * 99 / 100] / 1e6,
                 nanos[nanos.length - 1] / 1e6);
-        for (Move move : dataset.getMoves()) {
+    }
+
+    /** Makes each move, and then undoes it, until there have been {@code benchmark.moves}. */
+    private void measureMoves(SliceStore store, Ledger ledger) {
+        List<Move> moves = dataset.getMoves();
+        for (int index = 0; index < Integer.getInteger("benchmark.moves", moves.size()); index++) {
+            Move move = moves.get(index % moves.size());
             Position start = store.getPosition();
-            List<Consumer<SliceStore>> batch = changes.createMove(move);
-            measurePhase("move", () -> commitBatch(store, ledger, batch));
-            measurePhase("  plan and encode one gain", () -> {
-                String office = move.gainers().getFirst().toString();
-                try (Plan plan = Objects.requireNonNull(ledger.planCatchUp(office, start))) {
-                    return encodePlan(ledger, plan);
-                }
-            });
+            changes.createMove(move).forEach(write -> write.accept(store));
+            measurePhase("move", () -> publishBatch(store, ledger));
+            measurePhase("  maintenance", () -> commitBatch(store, ledger, List.of()));
+            if (index < moves.size()) {
+                measurePhase("  plan and encode one gain", () -> {
+                    String office = move.gainers().getFirst().toString();
+                    try (Plan plan = Objects.requireNonNull(ledger.planCatchUp(office, start))) {
+                        return encodePlan(ledger, plan);
+                    }
+                });
+            }
+            commitBatch(store, ledger, changes.createReversal(move));
+            ledger.awaitLog();
         }
     }
 
     private long commitBatch(SliceStore store, Ledger ledger, List<Consumer<SliceStore>> batch) {
         batch.forEach(write -> write.accept(store));
         clockNanos += batch.size() * 1_000_000_000L / PEAK_RATE;
+        long entryCount = publishBatch(store, ledger);
+        ledger.releaseHorizons(store::releaseHorizons);
+        return entryCount;
+    }
+
+    /** Returns the size of the change set. */
+    private static long publishBatch(SliceStore store, Ledger ledger) {
+        store.readQueuedRows();
         ChangeSet changeSet =
                 store.commitBatch(new Position(1, store.getPosition().horizon() + 1, 0));
         ledger.appendBatch(store.getPosition(), changeSet, () -> {});
-        ledger.releaseHorizons(store::releaseHorizons);
         return changeSet.size();
     }
 
