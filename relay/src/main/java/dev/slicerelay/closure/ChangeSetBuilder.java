@@ -141,7 +141,13 @@ final class ChangeSetBuilder {
                     rows[count++] = row;
                 }
             }
-            resources.getSets().prefetchSets(worker.prefetcher().startAt(sets, 0, 2 * count));
+            Prefetcher comparedSets = worker.prefetcher().startAt(sets, 0, 2 * count);
+            if (resources.getSets().keepsUnions()) {
+                resources.getSets().prefetchSets(comparedSets);
+            } else {
+                // Most bitmaps differ in their first words.
+                resources.getSets().prefetchHeaders(comparedSets);
+            }
             for (int index = 0; index < count; index++) {
                 if (worker.union().hasEqualMembers(sets[2 * index], sets[2 * index + 1])) {
                     unchangedRows.add(rows[index]);

@@ -129,13 +129,17 @@ sealed interface Flow {
             if (value != NOT_FOUND) {
                 SetMultisets multisets = getMultisets(writer);
                 updateMultiset(multisets, value, oldSet, newSet);
-                notifyParent(value, newSet, computeEffect(multisets, value, oldSet, newSet));
+                if (mayChangeParent(multisets, value, oldSet, newSet)) {
+                    notifyParent(value, oldSet, newSet);
+                }
             }
         }
 
-        /** Returns the effect of {@link #updateMultiset}. In a cycle, a sibling may have an office only through this child. */
-        SetMultisets.Effect computeEffect(SetMultisets updater, int value, int oldSet, int newSet) {
-            return updater.computeEffect(target.isCyclic() ? 0 : handles().getInt(value), oldSet, newSet);
+        /** Follows {@link #updateMultiset}. In a cycle, a sibling may have an office only through this child. */
+        boolean mayChangeParent(SetMultisets updater, int value, int oldSet, int newSet) {
+            return target.isCyclic()
+                    ? Math.max(oldSet, newSet) > EMPTY
+                    : updater.mayChangeUnion(handles().getInt(value), oldSet, newSet);
         }
 
         /** Several threads may replace existing elements for distinct values, each through its own {@code updater}. */
@@ -147,16 +151,16 @@ sealed interface Flow {
             }
         }
 
-        /** Schedules the owner of {@code value}, after {@link #updateMultiset} has added {@code newSet} with {@code effect}. */
-        void notifyParent(int value, int newSet, SetMultisets.Effect effect) {
-            int parent = effect == SetMultisets.Effect.NONE ? NOT_FOUND : edge.domain.getOwner(value);
+        /** Schedules the owner of {@code value}, after {@link #updateMultiset} has replaced a child's set. */
+        void notifyParent(int value, int oldSet, int newSet) {
+            int parent = edge.domain.getOwner(value);
             if (parent == NOT_FOUND) {
                 return;
             }
-            if (effect == SetMultisets.Effect.GAIN && mask == null) {
-                target.addGain(parent, newSet);
+            if (mask == null) {
+                target.addInputChange(parent, oldSet, newSet);
             } else {
-                target.invalidateRow(parent, effect == SetMultisets.Effect.LOSS);
+                target.invalidateRow(parent, target.needsRetraction(oldSet, newSet));
             }
         }
     }

@@ -25,9 +25,6 @@ final class GroupEvaluator {
     private final int[] oldSets;
     private final int[] newSets;
 
-    /** Whether each row loses several offices. It is computed while the sets are cached, and saves reading them again. */
-    private final boolean[] losesSeveral;
-
     private int rowCount;
 
     private GroupEvaluator(Layer layer, WorkerPool workers, int[] rows) {
@@ -37,7 +34,6 @@ final class GroupEvaluator {
         rowCount = rows.length;
         oldSets = new int[rowCount];
         newSets = new int[rowCount];
-        losesSeveral = new boolean[rowCount];
     }
 
     static void evaluateRows(Layer layer, RowSet invalidRows, WorkerPool workers) {
@@ -52,10 +48,10 @@ final class GroupEvaluator {
         evaluateGroup(layer, group.toIntArray(), null, workers);
     }
 
-    /** Evaluates distinct rows. If {@code gains} is not null, it has the only changes of their inputs. */
-    static void evaluateGroup(Layer layer, int[] rows, @Nullable RowGains gains, WorkerPool workers) {
+    /** Evaluates distinct rows. If {@code inputs} is not null, it has the only changes of their inputs. */
+    static void evaluateGroup(Layer layer, int[] rows, @Nullable InputChanges inputs, WorkerPool workers) {
         GroupEvaluator evaluator = new GroupEvaluator(layer, workers, rows);
-        evaluator.updateSets(gains);
+        evaluator.updateSets(inputs);
         if (evaluator.rowCount == 0) {
             return;
         }
@@ -74,22 +70,17 @@ final class GroupEvaluator {
                 flow.source(), workers, IntStream.range(fromRow, toRow).toArray());
         Arrays.fill(evaluator.oldSets, SetMultisets.NO_SET);
         flow.source().copySets(fromRow, toRow - fromRow, evaluator.newSets);
-        // The effects are not needed, and this saves reading the sets for them.
-        Arrays.fill(evaluator.losesSeveral, true);
         evaluator.updateParents(flow);
     }
 
     /** Stores and records the new sets, and reduces the group to the rows that have one. */
-    private void updateSets(@Nullable RowGains gains) {
+    private void updateSets(@Nullable InputChanges inputs) {
         SetChanges group = new SetChanges(rows, oldSets, newSets);
-        boolean hasParents = layer.getExternalOutputs().stream().anyMatch(Flow.ToParent.class::isInstance);
         long[] addresses = new long[rowCount];
         workers.processRanges(rowCount, Prefetcher.GROUP_SIZE, (worker, start, end) -> {
-            layer.updateSets(group, gains, start, end, worker);
+            layer.updateSets(group, inputs, start, end, worker);
             for (int index = start; index < end; index++) {
                 addresses[index] = layer.table.index.getAddress(rows[index]);
-                losesSeveral[index] =
-                        hasParents && worker.multisets().losesSeveralOffices(oldSets[index], newSets[index]);
             }
         });
         int changedCount = 0;
@@ -98,7 +89,6 @@ final class GroupEvaluator {
                 layer.recordChange(rows[index], addresses[index], oldSets[index]);
                 rows[changedCount] = rows[index];
                 oldSets[changedCount] = oldSets[index];
-                losesSeveral[changedCount] = losesSeveral[index];
                 newSets[changedCount++] = newSets[index];
             }
         }
@@ -124,7 +114,7 @@ final class GroupEvaluator {
         });
         long[] links = new long[rowCount];
         int[] bounds = partitionByValue(values, links);
-        ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), losesSeveral, links);
+        ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), links);
         flow.childSets().heap.prepareWrites(rowCount);
         workers.processPartitions(bounds, update::updateMultisets);
         return update;

@@ -8,8 +8,8 @@ import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetStore;
+import dev.slicerelay.store.sets.SetUpdater;
 import dev.slicerelay.store.sets.Worker;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,8 +50,8 @@ final class Layer extends GraphNode implements AutoCloseable {
     private final RowSet retractedRows = new RowSet();
     private final RowSet savedRows = new RowSet();
 
-    /** Rows, each with a set that an input has gained. Adding it is far cheaper than a union of all inputs. */
-    private final LongArrayList gains = new LongArrayList();
+    /** Applying these is far cheaper than a union of all inputs. */
+    private InputChanges inputChanges = new InputChanges();
 
     /** In a cyclic layer, each modified row and the set that later stages still know it by. */
     private SpillArray savedSets;
@@ -140,12 +140,15 @@ final class Layer extends GraphNode implements AutoCloseable {
         setsByRow.copyInts(firstRow, rowCount, target);
     }
 
-    /** States that an input of the row has gained the offices of {@code gainedSet}, and lost none. */
-    void addGain(int row, int gainedSet) {
-        if (!isCyclic() && coversRow(row) && gains.size() < GroupEvaluator.MAX_ROW_COUNT) {
-            gains.add(((long) row << 32) | gainedSet);
-        } else {
-            invalidateRow(row, false);
+    /** Schedules the row's evaluation, after one of its children has replaced its set. */
+    void addInputChange(int row, int oldSet, int newSet) {
+        if (isCyclic()
+                || sets.keepsUnions()
+                || oldSet == OfficeSets.ALL
+                || newSet == OfficeSets.ALL
+                || !coversRow(row)
+                || !inputChanges.tryAddChange(row, oldSet, newSet)) {
+            invalidateRow(row, needsRetraction(oldSet, newSet));
         }
     }
 
@@ -176,7 +179,7 @@ final class Layer extends GraphNode implements AutoCloseable {
 
     /** Evaluates the invalid rows, and returns whether there were any. */
     boolean evaluateRows() {
-        applyGains();
+        applyInputChanges();
         boolean hasWork = !invalidRows.isUnused();
         if (hasWork && isCyclic()) {
             invalidRows.drain(row -> evaluateCyclicRow(row, true));
@@ -187,15 +190,13 @@ final class Layer extends GraphNode implements AutoCloseable {
         return hasWork;
     }
 
-    /** Applies the gains of the rows whose inputs have not changed in any other way. */
-    private void applyGains() {
-        if (!gains.isEmpty()) {
-            gains.removeIf((long gain) -> invalidRows.contains((int) (gain >>> 32)));
-            RowGains sorted = new RowGains(gains.toLongArray());
-            gains.clear();
-            gains.trim();
+    /** Updates the rows whose inputs have not changed in any other way. */
+    private void applyInputChanges() {
+        if (!inputChanges.isEmpty()) {
+            InputChanges applied = inputChanges;
+            inputChanges = new InputChanges();
             reserveRows();
-            GroupEvaluator.evaluateGroup(this, sorted.rows, sorted, resources.getWorkers());
+            GroupEvaluator.evaluateGroup(this, applied.groupByRow(invalidRows), applied, resources.getWorkers());
         }
     }
 
@@ -240,41 +241,63 @@ final class Layer extends GraphNode implements AutoCloseable {
     /**
      * Evaluates the elements of {@code group} in [start, end) of an acyclic layer, and stores their sets.
      *
-     * @param gainedSets if not null, the only changes of the rows' inputs
+     * @param inputs if not null, the only changes of the rows' inputs
      */
-    void updateSets(SetChanges group, @Nullable RowGains gainedSets, int start, int end, Worker worker) {
+    void updateSets(SetChanges group, @Nullable InputChanges inputs, int start, int end, Worker worker) {
         int[] rows = group.rows();
-        // A layer that will replace another takes over its equal sets, which saves their memory and their comparison.
-        boolean isPublished = setsByRow.equals(table.rows.sliceSets);
         // The processor prefetches consecutive rows by itself, unless each has a set of its own.
         if (rows[end - 1] - rows[start] != end - 1 - start || !childSets.isEmpty()) {
             prefetchSets(worker.prefetcher().startAt(rows, start, end));
             table.index.prefetchAddresses(worker.prefetcher().startAt(rows, start, end));
         }
-        if (gainedSets == null) {
-            externalInputs.forEach(
-                    flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
+        for (int index = start; index < end; index++) {
+            group.oldSets()[index] = getSet(rows[index]);
+        }
+        if (inputs == null) {
+            computeUnions(group, start, end, worker);
+        } else {
+            deriveSets(group, inputs, start, end, worker);
         }
         for (int index = start; index < end; index++) {
-            int oldSet = getSet(rows[index]);
-            // A row with the empty set may be absent, and would share the id of a gained set that may since be
-            // released.
-            if (gainedSets == null || oldSet == OfficeSets.EMPTY) {
-                addInputs(rows[index], false, worker);
-            } else {
-                worker.union().addSet(oldSet);
-                gainedSets.addSets(index, worker.union());
+            if (group.newSets()[index] != group.oldSets()[index]) {
+                setsByRow.setInt(rows[index], group.newSets()[index]);
             }
-            int newSet = worker.union()
-                    .finishAcyclicUnion(
-                            oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
-            if (newSet != oldSet) {
-                setsByRow.setInt(rows[index], newSet);
-            }
-            group.oldSets()[index] = oldSet;
-            group.newSets()[index] = newSet;
         }
         sets.replaceReferences(group.oldSets(), group.newSets(), start, end);
+    }
+
+    private void computeUnions(SetChanges group, int start, int end, Worker worker) {
+        int[] rows = group.rows();
+        // A layer that will replace another takes over its equal sets, which saves their memory and their comparison.
+        boolean isPublished = setsByRow.equals(table.rows.sliceSets);
+        externalInputs.forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
+        for (int index = start; index < end; index++) {
+            int oldSet = group.oldSets()[index];
+            addInputs(rows[index], false, worker);
+            group.newSets()[index] = worker.union()
+                    .finishAcyclicUnion(
+                            oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
+        }
+    }
+
+    private void deriveSets(SetChanges group, InputChanges inputs, int start, int end, Worker worker) {
+        int[] losingRows = new int[end - start];
+        for (int index = start; index < end; index++) {
+            losingRows[index - start] = inputs.mayLoseOffices(index) ? group.rows()[index] : Slices.NOT_FOUND;
+        }
+        externalInputs.forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(losingRows, 0, end - start)));
+        inputs.prefetchSets(start, end, sets, worker.prefetcher());
+        SetUpdater updater = worker.updater();
+        updater.startGroup();
+        for (int index = start; index < end; index++) {
+            updater.startRow(group.oldSets()[index]);
+            inputs.addChanges(index, updater);
+            if (updater.needsInputs()) {
+                addInputs(group.rows()[index], false, worker);
+                updater.takeInputs();
+            }
+        }
+        updater.finishGroup(group.newSets(), start);
     }
 
     private int computeSet(int row, int currentSet, boolean usesInternalInputs) {

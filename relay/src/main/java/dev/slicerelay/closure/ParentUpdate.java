@@ -2,7 +2,6 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.SetMultisets;
-import dev.slicerelay.store.sets.SetMultisets.Effect;
 import dev.slicerelay.store.sets.Worker;
 
 /**
@@ -15,22 +14,16 @@ final class ParentUpdate {
 
     private final Flow.ToParent flow;
     private final SetChanges children;
-    private final boolean[] losesSeveral;
     private final long[] links;
 
-    /** By link, whether it has the {@link Effect} of that name. */
-    private final boolean[] gains;
+    /** By link, whether it may change the parent's set. */
+    private final boolean[] changesParent;
 
-    private final boolean[] losses;
-
-    /** {@code losesSeveral} states for each child whether its effect is known to be a loss. */
-    ParentUpdate(Flow.ToParent flow, SetChanges children, boolean[] losesSeveral, long[] links) {
+    ParentUpdate(Flow.ToParent flow, SetChanges children, long[] links) {
         this.flow = flow;
         this.children = children;
-        this.losesSeveral = losesSeveral;
         this.links = links;
-        gains = new boolean[links.length];
-        losses = new boolean[links.length];
+        changesParent = new boolean[links.length];
     }
 
     static long createLink(int value, int childIndex) {
@@ -55,7 +48,7 @@ final class ParentUpdate {
         flow.prefetchMultisets(worker.prefetcher().startAt(values, 0, values.length));
     }
 
-    /** A multiset in list form needs only the ids of the sets, unless the effect depends on their members. */
+    /** A multiset in list form needs only the ids of the sets. */
     private void prefetchSets(Worker worker, int start, int end) {
         int[] sets = new int[2 * (end - start)];
         int count = 0;
@@ -63,9 +56,7 @@ final class ParentUpdate {
             int child = (int) links[link];
             boolean isRepeated = count > 0 && sets[count - 1] == children.newSets()[child];
             if (!isRepeated
-                    && (!losesSeveral[child]
-                            || flow.getMultisets(worker)
-                                    .hasCounters(flow.handles().getInt(getValue(link))))) {
+                    && flow.getMultisets(worker).hasCounters(flow.handles().getInt(getValue(link)))) {
                 sets[count++] = children.oldSets()[child];
                 sets[count++] = children.newSets()[child];
             }
@@ -79,19 +70,16 @@ final class ParentUpdate {
             int oldSet = children.oldSets()[child];
             int newSet = children.newSets()[child];
             flow.updateMultiset(multisets, getValue(link), oldSet, newSet);
-            Effect effect =
-                    losesSeveral[child] ? Effect.LOSS : flow.computeEffect(multisets, getValue(link), oldSet, newSet);
-            gains[link] = effect == Effect.GAIN;
-            losses[link] = effect == Effect.LOSS;
+            changesParent[link] = flow.mayChangeParent(multisets, getValue(link), oldSet, newSet);
         }
     }
 
     /** Schedules the evaluation of the affected parents. Only the writer thread calls it. */
     void notifyParents() {
         for (int link = 0; link < links.length; link++) {
-            if (gains[link] || losses[link]) {
-                flow.notifyParent(
-                        getValue(link), children.newSets()[(int) links[link]], gains[link] ? Effect.GAIN : Effect.LOSS);
+            if (changesParent[link]) {
+                int child = (int) links[link];
+                flow.notifyParent(getValue(link), children.oldSets()[child], children.newSets()[child]);
             }
         }
     }

@@ -50,7 +50,7 @@ final class GeneratedChanges {
         return reassignList(move, move.gainers(), move.losers());
     }
 
-    private List<Consumer<SliceStore>> reassignList(Move move, List<Integer> losers, List<Integer> gainers) {
+    private List<Consumer<SliceStore>> reassignList(Move move, List<Integer> oldOffices, List<Integer> newOffices) {
         int list = move.list().id();
         writes = new ArrayList<>();
         int table = rows.findTable("office_price_list");
@@ -58,8 +58,8 @@ final class GeneratedChanges {
                 rows.getRowCount(table) + (long) list * dataset.getScale().officeCount();
         IntToLongFunction findId =
                 office -> move.losers().contains(office) ? rows.findAssignment(office, list) : firstId + office;
-        losers.forEach(office -> writes.add(createDelete(table, findId.applyAsLong(office))));
-        gainers.forEach(office -> addUpsert("office_price_list", findId.applyAsLong(office), office, list));
+        oldOffices.forEach(office -> writes.add(createDelete(table, findId.applyAsLong(office))));
+        newOffices.forEach(office -> addUpsert("office_price_list", findId.applyAsLong(office), office, list));
         return writes;
     }
 

@@ -176,6 +176,11 @@ public final class BlockHeap {
         ids.loadBlocks(array, firstId, lineCount);
     }
 
+    /** Loads the first {@code count} of {@code words}, which are offsets like those of blocks, and overwrites the first. */
+    public void prefetchWords(int[] words, int count) {
+        words[0] = array.prefetchLongs(words, count, 0);
+    }
+
     /** Returns the byte offset of {@code block} in its chunk. */
     public static int getOffset(ByteBuffer chunk, int block) {
         return PagedArray.toChunkOffset(chunk, (long) block * Long.BYTES);

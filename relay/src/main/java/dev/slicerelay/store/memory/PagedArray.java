@@ -60,6 +60,22 @@ public final class PagedArray {
         chunk.putInt(toChunkOffset(chunk, offset), value);
     }
 
+    /**
+     * Loads the int at {@code byteOffset} after each of the first {@code count} of {@code longIndexes}, and returns a value that depends on
+     * them. It has few instructions for each, so that many cache misses overlap.
+     */
+    int prefetchLongs(int[] longIndexes, int count, int byteOffset) {
+        long lastOffset = capacity - Integer.BYTES;
+        ByteBuffer[] buffers = chunks;
+        int sum = 0;
+        for (int item = 0; item < count && lastOffset >= 0; item++) {
+            long offset = Math.min(lastOffset, (long) longIndexes[item] * Long.BYTES + byteOffset);
+            ByteBuffer chunk = buffers[(int) (offset >> CHUNK_SHIFT)];
+            sum += chunk.getInt(toChunkOffset(chunk, offset));
+        }
+        return sum;
+    }
+
     /** Copies {@code count} ints from {@code fromIndex} to the start of {@code target}. */
     public void copyInts(long fromIndex, int count, int[] target) {
         int copiedCount = 0;

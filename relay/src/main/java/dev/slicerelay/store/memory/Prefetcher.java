@@ -90,9 +90,7 @@ public final class Prefetcher {
         }
         int sum = 0;
         for (int line = 0; line < lineCount; line++) {
-            for (int index = 0; index < blockCount; index++) {
-                sum += array.getInt(2L * ids[index] + 16L * line);
-            }
+            sum += array.prefetchLongs(ids, blockCount, 64 * line);
         }
         // The compiler would remove loads whose values are unused.
         ids[0] = sum;

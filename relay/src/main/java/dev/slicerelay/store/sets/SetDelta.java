@@ -71,13 +71,29 @@ public final class SetDelta {
         } else if (Math.min(oldSet, newSet) > OfficeSets.ALL && (sets.isUnion(oldSet) || sets.isUnion(newSet))) {
             hasAllSlots = needsAllSlots;
             compareUnions(oldSet, newSet);
-        } else {
+        } else if (Math.min(oldSet, newSet) < FIRST_STORED_SET
+                || !sets.tryCompareBitmaps(oldSet, newSet, lostSlots, gainedSlots)) {
             decodeSets(oldSet, newSet);
             for (int index = 0; index < oldWords.length; index++) {
                 lostSlots.appendWord(index, oldWords[index] & ~newWords[index]);
                 gainedSlots.appendWord(index, newWords[index] & ~oldWords[index]);
             }
         }
+    }
+
+    /**
+     * Overwrites {@code slots} with those that the last {@link #compareSets} has lost and that none of {@code parts} has. Repeated calls for
+     * the same sets take a few instructions for each part that they have seen.
+     */
+    void findUnsupportedSlots(IntArrayList parts, SlotWords slots) {
+        oldParts.clear();
+        newParts.clear();
+        oldParts.add(cachedOldSet);
+        oldParts.add(cachedNewSet);
+        newParts.add(cachedNewSet);
+        slots.reset(sets.getWordCount());
+        keptSlots.reset(sets.getWordCount());
+        findCandidates().computeDifference(parts, true, slots, keptSlots);
     }
 
     public SlotWords getLostSlots() {

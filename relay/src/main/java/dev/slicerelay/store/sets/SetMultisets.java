@@ -3,7 +3,6 @@ package dev.slicerelay.store.sets;
 import dev.slicerelay.store.memory.BlockAllocator;
 import dev.slicerelay.store.memory.BlockHeap;
 import dev.slicerelay.store.memory.PagedArray;
-import dev.slicerelay.store.memory.Prefetcher;
 import java.nio.ByteBuffer;
 
 /**
@@ -31,19 +30,9 @@ public final class SetMultisets {
     /** A union pays a cache miss for each stored set of a list, and none for a set of one office. A store that keeps unions bounds their weight instead. */
     private static final int MAX_LISTED_STORED_SETS = 40;
 
-    /** What a replacement can have done to the union of a multiset. */
-    public enum Effect {
-        NONE,
-        /** The new union is that of the old union and the added set. */
-        GAIN,
-        /** The union may have lost an office, or must be computed from the multiset for another reason. */
-        LOSS
-    }
-
     private final SetStore sets;
     private final int workerIndex;
     private final SetDelta delta;
-    private final Prefetcher prefetcher = new Prefetcher();
     private final int[] entries = new int[MAX_LIST_LENGTH + 2];
     private int length;
     private BlockHeap heap;
@@ -89,70 +78,21 @@ public final class SetMultisets {
     }
 
     /**
-     * Classifies a {@link #replaceSet} call.
-     *
-     * @param handle the multiset whose sets can make up for one lost office: the result of that call, or 0
+     * Returns false only if a {@link #replaceSet} call that has returned {@code handle} has left the inputs of {@link
+     * SetUnion#finishAcyclicUnion} as they were.
      */
-    public Effect computeEffect(int handle, int removedSet, int addedSet) {
-        if (removedSet == OfficeSets.ALL || addedSet == OfficeSets.ALL) {
-            return addedSet == OfficeSets.ALL ? Effect.GAIN : Effect.LOSS;
-        }
-        if (handle != 0 && sets.keepsUnions()) {
-            return changesParts(handle, removedSet, addedSet) ? Effect.LOSS : Effect.NONE;
-        }
-        if (removedSet <= OfficeSets.EMPTY) {
-            return addedSet > OfficeSets.EMPTY ? Effect.GAIN : Effect.NONE;
+    public boolean mayChangeUnion(int handle, int removedSet, int addedSet) {
+        if (readList(handle)) {
+            return (removedSet > OfficeSets.EMPTY && findEntry(removedSet) < 0)
+                    || (addedSet > OfficeSets.EMPTY && getCount(findEntry(addedSet)) == 1);
         }
         delta.compareSets(removedSet, addedSet);
         int lost = delta.getLostOffices();
-        if (lost == OfficeSets.ALL || (lost != OfficeSets.EMPTY && !containsOffice(handle, SetStore.getSlot(lost)))) {
-            return Effect.LOSS;
-        }
-        return delta.hasGains() ? Effect.GAIN : Effect.NONE;
-    }
-
-    /** Returns false only if the replacement has left the inputs of {@link SetUnion#finishAcyclicUnion} as they were. */
-    private boolean changesParts(int handle, int removedSet, int addedSet) {
-        if (!readList(handle)) {
-            delta.compareSets(removedSet, addedSet);
-            return delta.hasChanges();
-        }
-        return (removedSet > OfficeSets.EMPTY && findEntry(removedSet) < 0)
-                || (addedSet > OfficeSets.EMPTY && getCount(findEntry(addedSet)) == 1);
-    }
-
-    /** Returns true only if {@link #computeEffect} is {@link Effect#LOSS} for every multiset. */
-    public boolean losesSeveralOffices(int removedSet, int addedSet) {
-        if (removedSet == addedSet
-                || removedSet < SetStore.FIRST_STORED_SET
+        return removedSet == OfficeSets.ALL
                 || addedSet == OfficeSets.ALL
-                || sets.keepsUnions()) {
-            return false;
-        }
-        delta.compareSets(removedSet, addedSet);
-        return delta.getLostOffices() == OfficeSets.ALL;
-    }
-
-    private boolean containsOffice(int handle, int slot) {
-        if (!readList(handle)) {
-            return counters.containsOffice(handle, slot);
-        }
-        int storedCount = 0;
-        for (int index = 0; index < length; index++) {
-            int entry = entries[index];
-            if (entry >= SetStore.FIRST_STORED_SET) {
-                entries[storedCount++] = entry;
-            } else if (sets.containsOffice(entry, slot)) {
-                return true;
-            }
-        }
-        sets.getHeap().prefetchBlocks(prefetcher.startAt(entries, 0, storedCount), SetStore.FIRST_STORED_SET, 1);
-        for (int index = 0; index < storedCount; index++) {
-            if (sets.containsOffice(entries[index], slot)) {
-                return true;
-            }
-        }
-        return false;
+                || delta.hasGains()
+                || lost == OfficeSets.ALL
+                || (lost != OfficeSets.EMPTY && !counters.containsOffice(handle, SetStore.getSlot(lost)));
     }
 
     /** Returns the handle of a multiset of the ints of {@code source} with indexes in [fromIndex, toIndex). */
@@ -180,19 +120,7 @@ public final class SetMultisets {
             counters.addUnion(handle, union);
             return;
         }
-        int deferredCount = 0;
         for (int index = 0; index < length; index++) {
-            int entry = entries[index];
-            if (union.needsDecoding(entry)) {
-                entries[deferredCount++] = entry;
-            } else if (entry > 0) {
-                union.addSet(entry);
-            }
-        }
-        if (deferredCount > 1) {
-            sets.prefetchSets(prefetcher.startAt(entries, 0, Math.min(deferredCount, Prefetcher.GROUP_SIZE)));
-        }
-        for (int index = 0; index < deferredCount; index++) {
             union.addSet(entries[index]);
         }
     }

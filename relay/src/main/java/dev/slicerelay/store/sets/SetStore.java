@@ -114,7 +114,7 @@ public final class SetStore implements OfficeSets {
         return (int) wordCount.get();
     }
 
-    boolean keepsUnions() {
+    public boolean keepsUnions() {
         return getWordCount() >= MIN_UNION_SLOTS / Long.SIZE;
     }
 
@@ -244,6 +244,60 @@ public final class SetStore implements OfficeSets {
     @Override
     public void prefetchSets(Prefetcher sets) {
         heap.prefetchBlocks(sets, FIRST_STORED_SET, getPrefetchedLineCount());
+    }
+
+    /** Ends a chain of set ids at the header and the first members of those sets. */
+    public void prefetchHeaders(Prefetcher sets) {
+        heap.prefetchBlocks(sets, FIRST_STORED_SET, 1);
+    }
+
+    /**
+     * Writes the heap's index of a word in each cache line that {@link #removeMembers} reads if {@code set} is a bitmap, and returns
+     * the new count of {@code wordIndexes}. That needs room for one more than the words of {@code slots}.
+     */
+    static int listCacheLines(int set, SlotWords slots, int[] wordIndexes, int oldCount) {
+        int count = oldCount;
+        int previous = set - FIRST_STORED_SET;
+        wordIndexes[count++] = previous;
+        for (int rank = 0; rank < slots.size(); rank++) {
+            int word = set - FIRST_STORED_SET + HEADER_BYTES / Long.BYTES + slots.getWordIndex(rank);
+            wordIndexes[count] = word;
+            count += ((previous >>> 3) - (word >>> 3)) >>> 31;
+            previous = word;
+        }
+        return count;
+    }
+
+    /** Removes from {@code slots} the members of a stored set, in a store without unions. */
+    void removeMembers(int set, SlotWords slots) {
+        int block = set - FIRST_STORED_SET;
+        ByteBuffer chunk = heap.getChunk(block);
+        int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
+        int descriptor = chunk.getInt(offset - Integer.BYTES);
+        if ((descriptor & FORM_MASK) == BITMAP) {
+            slots.removeBitmap(chunk, offset, getLength(descriptor));
+        } else {
+            slots.removeList(chunk, offset, getLength(descriptor));
+        }
+    }
+
+    /** Appends the slots that only {@code oldSet} or only {@code newSet} has, if those stored sets are bitmaps of one length. */
+    boolean tryCompareBitmaps(int oldSet, int newSet, SlotWords lostSlots, SlotWords gainedSlots) {
+        ByteBuffer oldChunk = heap.getChunk(oldSet - FIRST_STORED_SET);
+        ByteBuffer newChunk = heap.getChunk(newSet - FIRST_STORED_SET);
+        int oldOffset = BlockHeap.getOffset(oldChunk, oldSet - FIRST_STORED_SET) + HEADER_BYTES;
+        int newOffset = BlockHeap.getOffset(newChunk, newSet - FIRST_STORED_SET) + HEADER_BYTES;
+        int descriptor = oldChunk.getInt(oldOffset - Integer.BYTES);
+        if ((descriptor & FORM_MASK) != BITMAP || descriptor != newChunk.getInt(newOffset - Integer.BYTES)) {
+            return false;
+        }
+        for (int index = 0; index < getLength(descriptor); index++) {
+            long oldWord = oldChunk.getLong(oldOffset + index * Long.BYTES);
+            long newWord = newChunk.getLong(newOffset + index * Long.BYTES);
+            lostSlots.appendWord(index, oldWord & ~newWord);
+            gainedSlots.appendWord(index, newWord & ~oldWord);
+        }
+        return true;
     }
 
     /** Returns the number of cache lines of a bitmap, up to that from which the processor prefetches by itself. */

@@ -3,6 +3,7 @@ package dev.slicerelay.store.sets;
 import static dev.slicerelay.store.sets.OfficeSets.ALL;
 import static dev.slicerelay.store.sets.OfficeSets.EMPTY;
 
+import dev.slicerelay.store.memory.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -13,6 +14,8 @@ public final class SetUnion {
     private final SetInterner interner;
     private final DecodedSetCache decodedSets;
     private final IntArrayList parts = new IntArrayList();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final int[] undecodedParts = new int[Prefetcher.GROUP_SIZE];
     private long[] words = {};
     private boolean hasWords;
     private boolean hasAllOffices;
@@ -31,9 +34,22 @@ public final class SetUnion {
         }
     }
 
-    /** Returns whether adding {@code set} would read the store. */
-    boolean needsDecoding(int set) {
-        return set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set);
+    /** Returns the added sets, other than the empty one and that of all offices. */
+    IntArrayList getParts() {
+        return parts;
+    }
+
+    /** Returns whether {@link #getParts} has all members of the union. */
+    boolean hasOnlyParts() {
+        return !hasWords && !hasAllOffices;
+    }
+
+    void discardInputs() {
+        reset(EMPTY);
+    }
+
+    SetInterner getInterner() {
+        return interner;
     }
 
     /** Returns a bitmap of further members of the union, in which the caller may set bits. */
@@ -58,6 +74,7 @@ public final class SetUnion {
             return reset(hasEqualMembers(currentSet, firstPart) ? currentSet : firstPart);
         }
         long[] bitmap = editWords();
+        prefetchParts();
         for (int index = 0; index < parts.size(); index++) {
             decodedSets.addWords(parts.getInt(index), bitmap);
         }
@@ -79,11 +96,25 @@ public final class SetUnion {
             boolean followsId = lastPart == currentSet || sets.isUnion(lastPart) || sets.isUnion(currentSet);
             return followsId ? reset(lastPart) : finishUnion(currentSet);
         }
+        sets.prefetchHeaders(prefetcher.startAt(parts.elements(), 0, Math.min(parts.size(), Prefetcher.GROUP_SIZE)));
         int weight = sets.computeWeight(parts.elements(), parts.size());
         boolean listsParts = weight == 1
                 ? SetInterner.prefersList(parts.size(), SetStore.getSlot(lastPart) / Long.SIZE + 1)
                 : weight <= SetStore.MAX_WEIGHT && parts.size() <= 2 * sets.getWordCount();
         return listsParts ? reset(interner.internParts(parts, weight, currentSet)) : finishUnion(currentSet);
+    }
+
+    private void prefetchParts() {
+        int count = 0;
+        for (int index = 0; index < parts.size() && count < undecodedParts.length; index++) {
+            int part = parts.getInt(index);
+            if (part >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(part)) {
+                undecodedParts[count++] = part;
+            }
+        }
+        if (count > 1) {
+            sets.prefetchSets(prefetcher.startAt(undecodedParts, 0, count));
+        }
     }
 
     private int reset(int result) {

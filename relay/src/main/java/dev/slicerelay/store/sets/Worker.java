@@ -3,7 +3,8 @@ package dev.slicerelay.store.sets;
 import dev.slicerelay.store.memory.Prefetcher;
 
 /** The buffers and allocators through which one thread updates office sets and multisets. */
-public record Worker(SetUnion union, SetMultisets multisets, SetDelta delta, Prefetcher prefetcher) {
+public record Worker(
+        SetUnion union, SetUpdater updater, SetMultisets multisets, SetDelta delta, Prefetcher prefetcher) {
     /** Returns {@link #multisets} for the handles of {@code heap}, until the next call. */
     public SetMultisets getMultisets(MultisetHeap heap) {
         return multisets.selectHeap(heap);

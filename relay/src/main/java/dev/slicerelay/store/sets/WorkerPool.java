@@ -30,7 +30,13 @@ public final class WorkerPool {
 
     private static Worker createWorker(SetStore sets, int index) {
         SetDelta delta = new SetDelta(sets);
-        return new Worker(new SetUnion(sets, delta), new SetMultisets(sets, delta, index), delta, new Prefetcher());
+        SetUnion union = new SetUnion(sets, delta);
+        return new Worker(
+                union,
+                new SetUpdater(sets, delta, union),
+                new SetMultisets(sets, delta, index),
+                delta,
+                new Prefetcher());
     }
 
     /** Returns the worker of the writer thread. */
