@@ -95,15 +95,22 @@ final class ColumnEncoder {
         RowColumns source = selection.columns();
         long[] sourceValues = source.getValues();
         int start = source.getColumnStart(column);
-        boolean hasNulls = source.hasNulls(column);
         int[] rows = selection.rows();
+        long[] target = values;
         int count = valueCount;
-        for (int index = 0; index < rows.length; index++) {
-            if (hasNulls && source.isNull(start + rows[index])) {
-                nulls[(firstRow + index) >>> 3] |= (byte) (1 << ((firstRow + index) & 7));
-            } else {
-                values[count++] = sourceValues[start + rows[index]];
+        if (source.hasNulls(column)) {
+            // A branch on each NULL would often be mispredicted.
+            for (int index = 0; index < rows.length; index++) {
+                int nullBit = source.getNullBit(start + rows[index]);
+                nulls[(firstRow + index) >>> 3] |= (byte) (nullBit << ((firstRow + index) & 7));
+                target[count] = sourceValues[start + rows[index]];
+                count += 1 - nullBit;
             }
+        } else {
+            for (int index = 0; index < rows.length; index++) {
+                target[count + index] = sourceValues[start + rows[index]];
+            }
+            count += rows.length;
         }
         valueCount = count;
     }

@@ -47,15 +47,25 @@ final class LongVector {
         output.writeByte(2 * width + (hasPlanes ? 1 : 0));
         int start = output.allocateBytes(width * count);
         byte[] target = output.getArray();
-        int stride = hasPlanes ? 1 : width;
-        for (int plane = 0; plane < width; plane++) {
-            int offset = start + (hasPlanes ? plane * count : plane);
-            for (int index = 0; index < count; index++, offset += stride) {
-                target[offset] = (byte) ((values[index] - minimum) >>> (plane * Byte.SIZE));
-            }
-            if (hasPlanes || plane == width - 1) {
+        if (hasPlanes) {
+            for (int plane = 0; plane < width; plane++) {
+                writePlane(values, count, minimum, plane * Byte.SIZE, target, start + plane * count);
                 frameEnds.accept(start + (plane + 1) * count);
             }
+            return;
+        }
+        for (int plane = 0; plane < width; plane++) {
+            for (int index = 0; index < count; index++) {
+                target[start + plane + index * width] = (byte) ((values[index] - minimum) >>> (plane * Byte.SIZE));
+            }
+        }
+        frameEnds.accept(start + width * count);
+    }
+
+    /** The compiler vectorizes this loop. */
+    private static void writePlane(long[] values, int count, long minimum, int shift, byte[] target, int offset) {
+        for (int index = 0; index < count; index++) {
+            target[offset + index] = (byte) ((values[index] - minimum) >>> shift);
         }
     }
 

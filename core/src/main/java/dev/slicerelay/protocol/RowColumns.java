@@ -3,6 +3,7 @@ package dev.slicerelay.protocol;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
+import java.util.Arrays;
 import java.util.List;
 
 /** Row images parsed into columns, from which {@link ChunkCodec} encodes any selection of rows. Immutable. */
@@ -23,46 +24,59 @@ public final class RowColumns {
     public record Selection(RowColumns columns, int[] rows) {}
 
     public RowColumns(List<Column> columns, List<byte[]> images) {
-        this(parseImages(columns, images));
+        this(parseImages(columns, images), true);
     }
 
-    /** The rows that {@code builder} has not been given must not be selected. */
-    public RowColumns(Builder builder) {
+    private RowColumns(Builder builder, boolean trimsStrings) {
         rowCount = builder.rowCount;
         columnsWithNulls = builder.columnsWithNulls;
         values = builder.values;
         nulls = builder.nulls;
-        byteStrings = builder.strings.toByteArray();
+        byteStrings = trimsStrings ? builder.strings.toByteArray() : builder.strings.getArray();
     }
 
     private static Builder parseImages(List<Column> columns, List<byte[]> images) {
-        Builder builder = new Builder(columns, images.size(), 0);
+        Builder builder = new Builder();
+        builder.startRows(columns, images.size());
         for (int row = 0; row < images.size(); row++) {
             builder.setImage(row, images.get(row));
         }
         return builder;
     }
 
-    /** Collects rows as images or value by value, in any order. */
+    /** Collects rows as images or value by value, in any order. It can be reused, and keeps its buffers. */
     public static final class Builder {
-        private final int rowCount;
-        private final boolean[] longColumns;
-        private final boolean[] columnsWithNulls;
-        private final long[] values;
-        private final long[] nulls;
-        private final ByteWriter strings;
+        private final ByteWriter strings = new ByteWriter(0);
+        private int rowCount;
+        private boolean[] longColumns = {};
+        private boolean[] columnsWithNulls = {};
+        private long[] values = {};
+        private long[] nulls = {};
 
-        /** {@code stringBytes} is the expected size of all byte strings. */
-        public Builder(List<Column> columns, int rowCount, int stringBytes) {
-            strings = new ByteWriter(stringBytes);
-            this.rowCount = rowCount;
+        /** Discards all rows, and makes room for {@code maxRowCount}. */
+        public void startRows(List<Column> columns, int maxRowCount) {
+            strings.clear();
+            rowCount = maxRowCount;
             longColumns = new boolean[columns.size()];
             for (int column = 0; column < longColumns.length; column++) {
                 longColumns[column] = columns.get(column).kind().isLong();
             }
             columnsWithNulls = new boolean[longColumns.length];
-            values = new long[longColumns.length * rowCount];
-            nulls = new long[Math.ceilDiv(values.length, Long.SIZE)];
+            if (values.length < longColumns.length * rowCount) {
+                values = new long[longColumns.length * rowCount];
+            }
+            nulls = new long[Math.ceilDiv(longColumns.length * rowCount, Long.SIZE)];
+        }
+
+        /** Returns the first {@code count} rows, which are valid until the next {@link #startRows}. */
+        public Selection selectFirstRows(int count) {
+            int[] rows = new int[count];
+            Arrays.setAll(rows, row -> row);
+            return new Selection(new RowColumns(this, false), rows);
+        }
+
+        public long getByteCount() {
+            return (long) Long.BYTES * values.length + strings.getArray().length;
         }
 
         public void setImage(int row, byte[] image) {
@@ -70,7 +84,7 @@ public final class RowColumns {
             input.skip((longColumns.length + 7) >>> 3);
             for (int column = 0; column < longColumns.length; column++) {
                 if ((image[column >>> 3] & (1 << (column & 7))) != 0) {
-                    setNull(column, row);
+                    markNulls(column, row, 1);
                 } else if (longColumns[column]) {
                     setLong(column, row, input.readSigned());
                 } else {
@@ -81,15 +95,15 @@ public final class RowColumns {
             }
         }
 
-        private void setNull(int column, int row) {
-            markNull(column, row, 1);
-        }
-
-        /** Makes a value NULL if {@code bit} is 1, and leaves it if that is 0. It has no branch to mispredict. */
-        public void markNull(int column, int row, long bit) {
-            int index = getValueIndex(column, row);
-            nulls[index >>> 6] |= bit << index;
-            columnsWithNulls[column] |= bit != 0;
+        /** Makes a value NULL in {@code firstRow} plus the index of each bit of {@code rows}. */
+        public void markNulls(int column, int firstRow, long rows) {
+            int index = getValueIndex(column, firstRow);
+            nulls[index >>> 6] |= rows << index;
+            long carry = rows >>> 1 >>> ~index;
+            if (carry != 0) {
+                nulls[(index >>> 6) + 1] |= carry;
+            }
+            columnsWithNulls[column] |= rows != 0;
         }
 
         /** Returns the array in which {@link #setLong} sets the element at {@link #getValueIndex}. */
@@ -131,8 +145,9 @@ public final class RowColumns {
         return columnsWithNulls[column];
     }
 
-    boolean isNull(int valueIndex) {
-        return ((nulls[valueIndex >>> 6] >>> valueIndex) & 1) != 0;
+    /** Returns 1 for a NULL, and otherwise 0. */
+    int getNullBit(int valueIndex) {
+        return (int) (nulls[valueIndex >>> 6] >>> valueIndex) & 1;
     }
 
     byte[] getByteStrings() {

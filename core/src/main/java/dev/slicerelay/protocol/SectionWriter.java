@@ -1,5 +1,7 @@
 package dev.slicerelay.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.slicerelay.model.ByteWriter;
@@ -11,12 +13,21 @@ final class SectionWriter {
     private static final int MIN_FRAME_BYTES = 1024;
 
     private static final int COMPRESSION_LEVEL = 1;
+
+    /** At this level, Zstandard hardly looks for matches and does not count symbols. */
+    private static final int RANDOM_BYTES_LEVEL = -1000;
+
+    /** Of 256 uniformly random bytes, 162 are distinct on average, and of those with 7.5 bits of entropy 137. */
+    private static final int MIN_RANDOM_DISTINCT_COUNT = 148;
+
+    private static final int SAMPLE_BYTES = 256;
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
     private ByteWriter columns = new ByteWriter();
     private ByteWriter frames = new ByteWriter();
     private ByteWriter payload = new ByteWriter();
     private @Nullable ZstdCompressCtx compressor;
+    private @Nullable ZstdCompressCtx randomBytesCompressor;
     // Both are offsets in columns.
     private int sectionStart;
     private int frameStart;
@@ -38,8 +49,22 @@ final class SectionWriter {
     /** Declares that the bytes from {@code offset} on have other statistics than those before. */
     void endPart(int offset) {
         if (offset - frameStart >= MIN_FRAME_BYTES) {
-            writeFrame(offset);
+            writeFrame(offset, endsWithRandomBytes(offset));
         }
+    }
+
+    /** The low bytes of times, amounts and scattered ids do not compress. */
+    private boolean endsWithRandomBytes(int endOffset) {
+        long[] seenBytes = new long[(1 << Byte.SIZE) / Long.SIZE];
+        byte[] bytes = columns.getArray();
+        for (int offset = endOffset - SAMPLE_BYTES; offset < endOffset; offset++) {
+            seenBytes[(bytes[offset] & 0xFF) >>> 6] |= 1L << bytes[offset];
+        }
+        int distinctCount = 0;
+        for (long word : seenBytes) {
+            distinctCount += Long.bitCount(word);
+        }
+        return distinctCount >= MIN_RANDOM_DISTINCT_COUNT;
     }
 
     void endColumn() {
@@ -65,7 +90,7 @@ final class SectionWriter {
 
     private void writeSection() {
         if (frameStart < columns.size()) {
-            writeFrame(columns.size());
+            writeFrame(columns.size(), false);
         }
         payload.writeVarint(sectionColumnCount);
         payload.writeVarint(columns.size() - sectionStart);
@@ -76,16 +101,23 @@ final class SectionWriter {
         sectionColumnCount = 0;
     }
 
-    private void writeFrame(int endOffset) {
-        if (compressor == null) {
+    private ZstdCompressCtx getCompressor(boolean isRandom) {
+        if (isRandom && randomBytesCompressor == null) {
+            randomBytesCompressor = new ZstdCompressCtx().setLevel(RANDOM_BYTES_LEVEL);
+        } else if (!isRandom && compressor == null) {
             compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
         }
+        return requireNonNull(isRandom ? randomBytesCompressor : compressor);
+    }
+
+    private void writeFrame(int endOffset, boolean isRandom) {
         int length = endOffset - frameStart;
         int maxLength = (int) Zstd.compressBound(length);
         int offset = frames.allocateBytes(maxLength);
         frames.truncateBytes(offset
-                + compressor.compressByteArray(
-                        frames.getArray(), offset, maxLength, columns.getArray(), frameStart, length));
+                + getCompressor(isRandom)
+                        .compressByteArray(
+                                frames.getArray(), offset, maxLength, columns.getArray(), frameStart, length));
         frameStart = endOffset;
     }
 }

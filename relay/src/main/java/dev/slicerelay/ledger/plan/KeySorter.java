@@ -7,7 +7,6 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.SortKeyEncoder;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.rows.RowCursor;
 import dev.slicerelay.store.rows.RowImages;
@@ -33,25 +32,18 @@ import org.jspecify.annotations.Nullable;
  * the rows in a temporary file even if only a few are out of order. The order affects only speed, so very large rows are not read, and go last.
  */
 final class KeySorter {
-    private static final int GROUPS_PER_RUN = 32;
+    static final int GROUPS_PER_RUN = 32;
+    static final int BLOCK_BYTES = 16 * 1024;
+    static final int MAX_READ_ROW_BYTES = 1 << 20;
+
     private static final int PREFETCHED_ROW_COUNT = 512;
-    private static final int BLOCK_BYTES = 16 * 1024;
-    private static final int MAX_READ_ROW_BYTES = 1 << 20;
 
     private final RowImages images;
     private final Table table;
 
-    /** The key's column if that is one long, or else -1. */
-    private final int integerKeyColumn;
-
     KeySorter(Table table, RowImages images) {
         this.images = images;
         this.table = table;
-        int firstColumn = table.keyColumns().getFirst();
-        integerKeyColumn = table.keyColumns().size() == 1
-                        && table.columns().get(firstColumn).kind().isLong()
-                ? firstColumn
-                : -1;
     }
 
     /** Passes the rows of the groups to {@code consumer} in key order. Sorted runs wait in {@code storage}. */
@@ -59,8 +51,7 @@ final class KeySorter {
             int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage, Consumer<RowGroup.Reference> consumer) {
         PriorityQueue<Run> runs = new PriorityQueue<>(Run::compareHeads);
         Run[] sortedRuns = new Run[Math.ceilDiv(groupCount, GROUPS_PER_RUN)];
-        ParallelTasks.runTasks(
-                sortedRuns.length, run -> sortedRuns[run] = sortRun(run * GROUPS_PER_RUN, groupCount, groups, storage));
+        ParallelTasks.runTasks(sortedRuns.length, run -> sortedRuns[run] = sortRun(run, groupCount, groups, storage));
         Collections.addAll(runs, sortedRuns);
         for (Run run = runs.poll(); run != null; ) {
             consumer.accept(new RowGroup.Reference(run.key, run.address, run.oldAddress));
@@ -73,13 +64,26 @@ final class KeySorter {
         }
     }
 
-    private Run sortRun(int firstGroup, int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage) {
-        List<RowGroup> runGroups;
-        synchronized (this) {
-            runGroups = IntStream.range(firstGroup, Math.min(groupCount, firstGroup + GROUPS_PER_RUN))
+    /** Several threads read the groups of their runs at once, so they synchronize on {@code storage}. */
+    static List<RowGroup> readRunGroups(int run, int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage) {
+        synchronized (storage) {
+            return IntStream.range(run * GROUPS_PER_RUN, Math.min(groupCount, (run + 1) * GROUPS_PER_RUN))
                     .mapToObj(groups)
                     .toList();
         }
+    }
+
+    /** Moves the content of {@code block} to {@code storage}. Several threads create runs at once. */
+    static SpillBuffer.Handle storeBlock(ByteWriter block, SpillBuffer storage) {
+        byte[] bytes = block.toByteArray();
+        block.clear();
+        synchronized (storage) {
+            return storage.writeBytes(bytes);
+        }
+    }
+
+    private Run sortRun(int run, int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage) {
+        List<RowGroup> runGroups = readRunGroups(run, groupCount, groups, storage);
         UnsortedRows rows =
                 new UnsortedRows(runGroups.stream().mapToInt(RowGroup::rowCount).sum());
         runGroups.forEach(rows::addGroup);
@@ -112,7 +116,7 @@ final class KeySorter {
         void addGroup(RowGroup group) {
             int endRow = rowCount + group.rowCount();
             if (group instanceof ListedGroup listed && listed.hasOnlyAddresses()) {
-                System.arraycopy(listed.readAddresses(group.rowCount()), 0, addresses, rowCount, group.rowCount());
+                System.arraycopy(listed.readAddresses(0, group.rowCount()), 0, addresses, rowCount, group.rowCount());
             } else {
                 int row = rowCount;
                 for (RowGroup.Reference reference : group.readReferences(0)) {
@@ -132,12 +136,6 @@ final class KeySorter {
 
         private void readSortKey(int row) {
             byte[] key = keys[row];
-            PackedBlock block = integerKeyColumn < 0 ? null : cursor.findBlock(addresses[row]);
-            if (block != null) {
-                prefixes[row] = SortKeyEncoder.toPrefix(
-                        block.getColumn(integerKeyColumn).getLong(RowCursor.findRank(block, addresses[row])));
-                return;
-            }
             if (key != null) {
                 encoder.encodeKey(key);
             } else if (images.getStoredBytes(addresses[row]) <= MAX_READ_ROW_BYTES) {
@@ -189,7 +187,7 @@ final class KeySorter {
             long previousAddress = 0;
             for (int row : rows.sortIndexes()) {
                 if (block.size() >= BLOCK_BYTES) {
-                    storeBlock(block);
+                    blocks.add(storeBlock(block, storage));
                 }
                 block.writeVarint(rows.prefixes[row] - previousPrefix);
                 block.writeSigned(rows.addresses[row] - previousAddress);
@@ -201,18 +199,10 @@ final class KeySorter {
                 previousPrefix = rows.prefixes[row];
                 previousAddress = rows.addresses[row];
             }
-            storeBlock(block);
+            blocks.add(storeBlock(block, storage));
             synchronized (storage) {
                 advanceHead();
             }
-        }
-
-        /** Several threads create runs at once. */
-        private void storeBlock(ByteWriter block) {
-            synchronized (storage) {
-                blocks.add(storage.writeBytes(block.toByteArray()));
-            }
-            block.clear();
         }
 
         int compareHeads(Run other) {

@@ -16,12 +16,17 @@ import java.util.Optional;
 /**
  * A group that lists its rows.
  *
- * @param byKey true if {@code data} holds keys; false if it holds each address as a difference from the previous one,
- *     which an update follows with its old address
+ * @param byKey true if {@code data} holds keys. Otherwise it is an {@link AddressList}, or for an update each address as a difference from
+ *     the previous one, followed by the old address.
  */
 record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, ByteBuffer data) implements RowGroup {
     @Override
     public List<Reference> readReferences(int firstRow) {
+        if (hasOnlyAddresses()) {
+            return Arrays.stream(readAddresses(firstRow, rowCount))
+                    .mapToObj(address -> new Reference(null, address, RowImages.ABSENT))
+                    .toList();
+        }
         ByteReader input = new ByteReader(data.array());
         List<Reference> references = new ArrayList<>(rowCount - firstRow);
         long address = RowImages.ABSENT;
@@ -41,16 +46,9 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
         return !byKey && operation != Operation.UPDATE;
     }
 
-    /** Returns the first {@code count} rows of a group that {@link #hasOnlyAddresses}. */
-    long[] readAddresses(int count) {
-        ByteReader input = new ByteReader(data.array());
-        long[] addresses = new long[count];
-        long address = RowImages.ABSENT;
-        for (int row = 0; row < count; row++) {
-            address += input.readSigned();
-            addresses[row] = address;
-        }
-        return addresses;
+    /** Returns the rows in [fromRow, toRow) of a group that {@link #hasOnlyAddresses}. */
+    long[] readAddresses(int fromRow, int toRow) {
+        return AddressList.readAddresses(data.array(), fromRow, toRow);
     }
 
     @Override
@@ -58,12 +56,15 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
         if (byKey) {
             return 0;
         }
+        if (hasOnlyAddresses()) {
+            return images.getStoredBytes(readAddresses(rowIndex, rowIndex + 1)[0]);
+        }
         ByteReader input = new ByteReader(data.array());
         long address = RowImages.ABSENT;
         long oldAddress = RowImages.ABSENT;
         for (int row = 0; row <= rowIndex; row++) {
             address += input.readSigned();
-            oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
+            oldAddress = input.readVarint();
         }
         return new Reference(null, address, oldAddress).getStoredBytes(images);
     }
@@ -73,12 +74,7 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
         if (!hasOnlyAddresses()) {
             return Optional.empty();
         }
-        long[] addresses = readAddresses(Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT));
-        return StoredChunkEncoder.encodeChunk(
-                schema.getTable(table),
-                images,
-                this,
-                Arrays.copyOfRange(addresses, firstRow, addresses.length),
-                maxBytes);
+        long[] addresses = readAddresses(firstRow, Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT));
+        return StoredChunkEncoder.encodeChunk(schema.getTable(table), images, this, addresses, maxBytes);
     }
 }

@@ -159,11 +159,14 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private void sortRows(OpenGroup group) {
         List<Plan.StoredGroup> unsorted = List.copyOf(group.stored);
         IntFunction<RowGroup> reader = index -> unsorted.get(index).readGroup();
-        KeySorter sorter = new KeySorter(schema.getTable(group.table), images);
-
+        Table table = schema.getTable(group.table);
         group.stored.clear();
         try (SpillBuffer runStorage = new SpillBuffer(spillDirectory, heapBytes)) {
-            sorter.sortRows(unsorted.size(), reader, runStorage, group::addSortedRow);
+            if (!group.byKey && group.operation != Operation.UPDATE && SpanSorter.hasIntegerKey(table)) {
+                new SpanSorter(table, images).sortRows(unsorted.size(), reader, runStorage, group::addSpan);
+            } else {
+                new KeySorter(table, images).sortRows(unsorted.size(), reader, runStorage, group::addSortedRow);
+            }
         }
         group.storeRows();
     }
@@ -193,6 +196,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         final Operation operation;
         final boolean byKey;
         final ByteWriter data = new ByteWriter();
+        final AddressList addresses = new AddressList(data);
         final List<Plan.StoredGroup> stored = new ArrayList<>(1);
         int rowCount;
 
@@ -213,12 +217,25 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         }
 
         void addAddress(long address, long oldAddress) {
-            data.writeSigned(address - lastAddress);
             if (operation == Operation.UPDATE) {
+                data.writeSigned(address - lastAddress);
                 data.writeVarint(oldAddress);
+                lastAddress = address;
+            } else {
+                addresses.addSpan(address, 1);
             }
-            lastAddress = address;
             finishRow();
+        }
+
+        void addSpan(long address, long mask) {
+            if (rowCount + Long.bitCount(mask) < groupRowCount) {
+                addresses.addSpan(address, mask);
+                rowCount += Long.bitCount(mask);
+                return;
+            }
+            for (long rows = mask; rows != 0; rows &= rows - 1) {
+                addAddress(address + Long.numberOfTrailingZeros(rows), RowImages.ABSENT);
+            }
         }
 
         void finishRow() {
@@ -229,6 +246,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
 
         void storeRows() {
             if (rowCount > 0) {
+                addresses.finishList();
                 stored.add(new Plan.StoredGroup(
                         table, operation, byKey, rowCount, storage, storage.writeBytes(data.toByteArray()), null));
                 data.clear();

@@ -8,17 +8,22 @@ import dev.slicerelay.protocol.RowColumns;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.blocks.PackedColumn;
-import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.RowCursor;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Encodes one chunk of inserts or deletes from stored versions. It copies packed rows column by column, and builds no image of them. */
 final class StoredChunkEncoder {
-    private static final int TYPICAL_STRING_BYTES = 24;
+    /** A builder is several times as large as a chunk, so allocating one for each would flush the processor's caches. */
+    private static final Deque<RowColumns.Builder> IDLE_BUILDERS = new ConcurrentLinkedDeque<>();
+
+    private static final int PREFETCHED_ROW_COUNT = 1024;
+    private static final int MAX_IDLE_BUILDER_BYTES = 4 << 20;
 
     private final Table table;
     private final RowImages images;
@@ -34,12 +39,8 @@ final class StoredChunkEncoder {
         this.images = images;
         this.addresses = addresses;
         cursor = new RowCursor(images, table.columns());
-        long stringCount = table.columns().stream()
-                        .filter(column -> !column.kind().isLong())
-                        .count()
-                * addresses.length;
-        columns = new RowColumns.Builder(
-                table.columns(), addresses.length, (int) Math.min(maxBytes, TYPICAL_STRING_BYTES * stringCount));
+        columns = Objects.requireNonNullElseGet(IDLE_BUILDERS.poll(), RowColumns.Builder::new);
+        columns.startRows(table.columns(), addresses.length);
         remainingBytes = maxBytes;
     }
 
@@ -56,20 +57,24 @@ final class StoredChunkEncoder {
         StoredChunkEncoder encoder =
                 new StoredChunkEncoder(table, images, Arrays.copyOf(addresses, maxRowCount), maxBytes);
         encoder.gatherRows(maxBytes);
-        if (encoder.rowCount == 0) {
-            return Optional.empty();
+        Optional<Message.Chunk> chunk = encoder.rowCount == 0
+                ? Optional.empty()
+                : Optional.of(ChunkCodec.encodeSelections(
+                        table,
+                        group.table(),
+                        group.operation(),
+                        null,
+                        List.of(encoder.columns.selectFirstRows(encoder.rowCount))));
+        if (encoder.columns.getByteCount() <= MAX_IDLE_BUILDER_BYTES) {
+            IDLE_BUILDERS.push(encoder.columns);
         }
-        RowColumns.Selection selection = new RowColumns.Selection(
-                new RowColumns(encoder.columns),
-                IntStream.range(0, encoder.rowCount).toArray());
-        return Optional.of(
-                ChunkCodec.encodeSelections(table, group.table(), group.operation(), null, List.of(selection)));
+        return chunk;
     }
 
     private void gatherRows(int maxRowBytes) {
         for (int prefetchedCount = 0; rowCount < addresses.length && remainingBytes > 0; ) {
             if (rowCount >= prefetchedCount) {
-                prefetchedCount = Math.min(addresses.length, rowCount + Prefetcher.GROUP_SIZE);
+                prefetchedCount = Math.min(addresses.length, rowCount + PREFETCHED_ROW_COUNT);
                 images.prefetchImages(Arrays.copyOfRange(addresses, rowCount, prefetchedCount));
             }
             PackedBlock block = cursor.findBlock(addresses[rowCount]);
@@ -91,13 +96,9 @@ final class StoredChunkEncoder {
 
     /** Adds the next rows that are all in {@code block}. Each counts with the size of its longest image. */
     private void gatherBlockRows(PackedBlock block) {
-        int count = 0;
-        do {
-            ranks[count] = RowCursor.findRank(block, addresses[rowCount + count]);
-            remainingBytes -= block.getMaxImageLength();
-        } while (++count < Math.min(ranks.length, addresses.length - rowCount)
-                && remainingBytes > 0
-                && RowCursor.areInSameBlock(addresses[rowCount], addresses[rowCount + count]));
+        long maxCount = Math.min(addresses.length - rowCount, Math.ceilDiv(remainingBytes, block.getMaxImageLength()));
+        int count = RowCursor.findRanks(block, addresses, rowCount, rowCount + (int) maxCount, ranks);
+        remainingBytes -= (long) count * block.getMaxImageLength();
         for (int index = 0; index < table.columns().size(); index++) {
             PackedColumn column = block.getColumn(index);
             if (table.columns().get(index).kind().isLong()) {
@@ -105,8 +106,12 @@ final class StoredChunkEncoder {
             } else {
                 gatherByteStrings(column, index, count, count * block.getMaxImageLength() + PackedBlock.PADDING_BYTES);
             }
-            for (int item = 0; column.getNulls() != 0 && item < count; item++) {
-                columns.markNull(index, rowCount + item, (column.getNulls() >>> ranks[item]) & 1);
+            if (column.getNulls() != 0) {
+                long nulls = 0;
+                for (int item = 0; item < count; item++) {
+                    nulls |= ((column.getNulls() >>> ranks[item]) & 1) << item;
+                }
+                columns.markNulls(index, rowCount, nulls);
             }
         }
         rowCount += count;

@@ -57,8 +57,14 @@ final class PackedLongs {
 
     /** Writes the values at the first {@code count} of {@code indexes} to {@code target}, from {@code targetOffset} on. */
     void copyValues(int[] indexes, int count, long[] target, int targetOffset) {
-        for (int item = 0; item < count; item++) {
-            target[targetOffset + item] = getDirectValue(indexes[item]);
+        if (width == 0) {
+            for (int item = 0; item < count; item++) {
+                target[targetOffset + item] = base + ((slope * indexes[item]) >> SLOPE_SHIFT);
+            }
+        } else {
+            for (int item = 0; item < count; item++) {
+                target[targetOffset + item] = getDirectValue(indexes[item]);
+            }
         }
         PackedLongs entries = dictionary;
         for (int item = 0; entries != null && item < count; item++) {

@@ -36,6 +36,7 @@ public final class ImageLog implements AutoCloseable {
     private static final int CACHE_BITS = 9;
     private static final int FRAMES_PER_DISK_CHECK = 16;
     private static final int PREFETCHED_BYTES = 2 << 10;
+    private static final int MAX_JOINED_GAP_BYTES = 8 << 10;
 
     final BlockFormats formats = new BlockFormats();
 
@@ -116,13 +117,24 @@ public final class ImageLog implements AutoCloseable {
                 }
                 if (!hasStartedReads && System.nanoTime() - startNanos > 4 * LogSegment.MIN_DISK_READ_NANOS) {
                     hasStartedReads = true;
-                    for (int frame = end; frame < frameCount; frame++) {
-                        requireNonNull(owners[frame]).startRead(offsets[frame], PREFETCHED_BYTES);
-                    }
+                    startReads(owners, offsets, end, frameCount);
                 }
             }
         } catch (InternalError e) {
             throw recordDamage(new MalformedDataException("cannot read the image log in " + directory, e));
+        }
+    }
+
+    /** Requests nearby ascending frames in one read. */
+    private static void startReads(@Nullable LogSegment[] owners, int[] offsets, int fromFrame, int toFrame) {
+        for (int frame = fromFrame; frame < toFrame; frame++) {
+            int first = frame;
+            while (frame + 1 < toFrame
+                    && requireNonNull(owners[frame + 1]).number == requireNonNull(owners[first]).number
+                    && Integer.compareUnsigned(offsets[frame + 1] - offsets[frame], MAX_JOINED_GAP_BYTES) <= 0) {
+                frame++;
+            }
+            requireNonNull(owners[first]).startRead(offsets[first], offsets[frame] - offsets[first] + PREFETCHED_BYTES);
         }
     }
 
@@ -148,11 +160,15 @@ public final class ImageLog implements AutoCloseable {
         int slot = (int) ((blockAddress * 0x9E3779B97F4A7C15L) >>> -CACHE_BITS);
         CachedBlock cached = cache[slot];
         if (cached == null || cached.address() != blockAddress) {
-            cached = new CachedBlock(
-                    blockAddress, new PackedBlock(readFrame(address, PackedBlock.PADDING_BYTES), formats::getFormat));
+            cached = new CachedBlock(blockAddress, readUncachedBlock(address));
             cache[slot] = cached;
         }
         return cached.block();
+    }
+
+    /** As {@link #readBlock}, for a reader that will not need the block again. */
+    PackedBlock readUncachedBlock(long address) {
+        return new PackedBlock(readFrame(address, PackedBlock.PADDING_BYTES), formats::getFormat);
     }
 
     /** Returns the verified bytes of the record or block at {@code address}, followed by {@code paddingBytes}. */

@@ -61,12 +61,18 @@ final class ImageView implements RowImages {
                 : block.readImage(block.getRank(Addresses.getGroupOffset(address)));
     }
 
+    /** As {@link #findUncachedBlock}, through the log's cache. */
+    @Nullable
+    PackedBlock findBlock(long address) {
+        return Addresses.isInBlock(address) ? filterByLayout(log.readBlock(address)) : null;
+    }
+
     @Override
-    public @Nullable PackedBlock findBlock(long address) {
-        if (!Addresses.isInBlock(address)) {
-            return null;
-        }
-        PackedBlock block = log.readBlock(address);
+    public @Nullable PackedBlock findUncachedBlock(long address) {
+        return Addresses.isInBlock(address) ? filterByLayout(log.readUncachedBlock(address)) : null;
+    }
+
+    private @Nullable PackedBlock filterByLayout(PackedBlock block) {
         return block.getFormat().getLayoutVersion()
                         == getLayoutVersion(block.getFormat().getOwner())
                 ? block

@@ -33,25 +33,34 @@ public final class RowCursor {
                 : packedRow.wrap(current, findRank(current, address));
     }
 
-    /** As {@link RowImages#findBlock}. */
+    /** As {@link RowImages#findUncachedBlock}. */
     public @Nullable PackedBlock findBlock(long address) {
         if (!Addresses.isInBlock(address)) {
             return null;
         }
         if (Addresses.getBlockAddress(address) != blockAddress) {
-            block = images.findBlock(address);
+            block = images.findUncachedBlock(address);
             blockAddress = Addresses.getBlockAddress(address);
         }
         return block;
     }
 
-    /** Returns whether {@code other} is in the block that has {@code address}. */
-    public static boolean areInSameBlock(long address, long other) {
-        return Addresses.getBlockAddress(address) == Addresses.getBlockAddress(other);
+    /**
+     * Writes the ranks of the first versions in [start, end) of {@code addresses} that are in {@code block}, which has the first of them,
+     * and returns their count. That is at most the length of {@code ranks}.
+     */
+    public static int findRanks(PackedBlock block, long[] addresses, int start, int end, int[] ranks) {
+        long blockAddress = Addresses.getBlockAddress(addresses[start]);
+        int maxCount = Math.min(ranks.length, end - start);
+        int count = 0;
+        for (; count < maxCount && Addresses.getBlockAddress(addresses[start + count]) == blockAddress; count++) {
+            ranks[count] = findRank(block, addresses[start + count]);
+        }
+        return count;
     }
 
     /** Returns the rank of the version at {@code address} in its {@code block}. */
-    public static int findRank(PackedBlock block, long address) {
+    private static int findRank(PackedBlock block, long address) {
         return block.getRank(Addresses.getGroupOffset(address));
     }
 }

@@ -17,9 +17,9 @@ public interface RowImages {
 
     byte[] readImage(long address);
 
-    /** Returns the block that has the version in this schema's layout, or null if only {@link #readImage} can read it. */
+    /** Returns the block that has the version in this schema's layout, or null if only {@link #readImage} can read it. The caller should keep it. */
     @Nullable
-    PackedBlock findBlock(long address);
+    PackedBlock findUncachedBlock(long address);
 
     /** Returns the size of a version with its header, without reading its image, or 0 for a packed one, which has at most 1 KiB. */
     int getStoredBytes(long address);

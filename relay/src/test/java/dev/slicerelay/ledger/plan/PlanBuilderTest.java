@@ -81,8 +81,28 @@ class PlanBuilderTest {
         assertThat(planEachOperation(1, ids).values()).containsExactly(SORTED_IDS, SORTED_IDS, SORTED_IDS);
     }
 
-    /** Plans an insert, an update and a delete of each row, and returns the ids of each operation in the plan's order. */
+    /** The first scan has the even rows of each block and the second the odd ones, so their spans interleave. */
+    @Test
+    void interleavedSpansAreSorted() throws IOException {
+        assertThat(planEachOperation(1, SORTED_IDS, 2).values()).containsExactly(SORTED_IDS, SORTED_IDS, SORTED_IDS);
+    }
+
+    @Test
+    void displacedRowsAreSorted() throws IOException {
+        List<Integer> ids = new ArrayList<>(SORTED_IDS);
+        SplittableRandom random = new SplittableRandom(1);
+        random.ints(ROW_COUNT / 20, 0, ROW_COUNT)
+                .forEach(index -> Collections.swap(ids, index, random.nextInt(ROW_COUNT)));
+        assertThat(planEachOperation(1, ids, 3).values()).containsExactly(SORTED_IDS, SORTED_IDS, SORTED_IDS);
+    }
+
     private Map<Operation, List<Integer>> planEachOperation(int table, List<Integer> ids) throws IOException {
+        return planEachOperation(table, ids, 1);
+    }
+
+    /** Plans an insert, an update and a delete of each row, and returns the ids of each operation in the plan's order. */
+    private Map<Operation, List<Integer>> planEachOperation(int table, List<Integer> ids, int scanCount)
+            throws IOException {
         Definition definition =
                 new Definition(1, SCHEMA, 0, true, List.of(new Rule(table, new Rule.AllOffices(), null, 1)));
         try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), definition)) {
@@ -105,12 +125,16 @@ class PlanBuilderTest {
                     sliceStore, 1, sliceStore.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
             try (SliceView view = ledger.openView("1");
                     PlanBuilder builder = new PlanBuilder(directory, options, SCHEMA, sliceStore.getImages())) {
-                view.scanRows(table, -1, (row, address) -> {
-                    builder.insertRow(table, row, address);
-                    builder.updateRow(table, row, address, address);
-                    builder.deleteKey(
-                            table, encodeKey(table, sliceStore.getImages().readImage(address)));
-                });
+                IntStream.range(0, scanCount)
+                        .forEach(scan -> view.scanRows(table, -1, (row, address) -> {
+                            if (row % scanCount == scan) {
+                                builder.insertRow(table, row, address);
+                                builder.updateRow(table, row, address, address);
+                                builder.deleteKey(
+                                        table,
+                                        encodeKey(table, sliceStore.getImages().readImage(address)));
+                            }
+                        }));
                 try (Plan plan = builder.buildPlan(view)) {
                     return readIds(plan, table, sliceStore.getImages());
                 }
