@@ -42,6 +42,11 @@ public final class DatabaseTrees {
         return mapLargeTrees(TreeWalker.TreePages::mergeSets);
     }
 
+    /** Returns the pages of all b-trees. The caller must not modify them. */
+    BitSet getTreePages() {
+        return walker.referencedPages;
+    }
+
     private Map<Integer, BitSet> mapLargeTrees(Function<TreeWalker.TreePages, BitSet> mapper) {
         Map<Integer, BitSet> result = new HashMap<>();
         largeTrees.forEach((root, tree) -> result.put(root, mapper.apply(tree)));

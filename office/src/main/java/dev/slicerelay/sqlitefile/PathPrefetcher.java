@@ -20,15 +20,20 @@ public final class PathPrefetcher {
     private final IntConsumer requests;
     private final Map<KeyOrder, TreePage> buffers = new HashMap<>();
     private final RecordReader entry = new RecordReader();
+    private final RawPage tablePage;
+    /** By the root of a rowid table. */
+    private final Map<Integer, Integer> leafDepths = new HashMap<>();
+
     private List<Search> searches = new ArrayList<>();
 
     /** The next page on the path to {@code key}. {@code tableRoot} is 0 unless the search continues in a table, by rowid. */
-    private record Search(SavedKey key, int pageNumber, int depth, int tableRoot) {}
+    private record Search(SavedKey key, int root, int pageNumber, int depth, int tableRoot) {}
 
     /** {@code requests} starts to read the page with a given number, and does not wait for it. */
     public PathPrefetcher(PageSource source, IntConsumer requests) throws IOException {
         pages = new PageStore(source, false);
         this.requests = requests;
+        tablePage = new RawPage(pages);
     }
 
     /**
@@ -40,7 +45,7 @@ public final class PathPrefetcher {
         for (int index = 0; index < batch.cells.count; index++) {
             SavedKey key = new SavedKey(batch.cells.order);
             key.saveCell(batch.cells, index);
-            searches.add(new Search(key, rootPageNumber, 0, tableRoot));
+            searches.add(new Search(key, rootPageNumber, rootPageNumber, 0, tableRoot));
             if (searches.size() == MAX_SEARCH_COUNT) {
                 readPaths();
             }
@@ -61,30 +66,50 @@ public final class PathPrefetcher {
                 }
             }
             for (Search search : level) {
-                advanceSearch(search);
+                TreePage.checkDepth(search.pageNumber, search.depth);
+                if (search.key.order.isIndex()) {
+                    advanceIndexSearch(search);
+                } else if (search.pageNumber == previousNumber
+                        || search.depth != leafDepths.getOrDefault(search.root, -1)) {
+                    // Of a table's leaves, only the first and the last requested are read, which waits for most others.
+                    advanceTableSearch(search);
+                }
             }
         }
     }
 
-    private void advanceSearch(Search search) throws IOException {
+    private void advanceTableSearch(Search search) throws IOException {
+        if (tablePage.getPageNumber() != search.pageNumber) {
+            tablePage.loadPage(search.pageNumber);
+        }
+        if (tablePage.isLeaf()) {
+            leafDepths.put(search.root, search.depth);
+            return;
+        }
+        int child = Encoding.readInt(
+                tablePage.image, tablePage.getChildOffset(tablePage.searchRowid(search.key.highKeys[0])));
+        pages.checkReference(child);
+        searches.add(new Search(search.key, search.root, child, search.depth + 1, 0));
+    }
+
+    private void advanceIndexSearch(Search search) throws IOException {
         KeyOrder order = search.key.order;
         TreePage page = buffers.computeIfAbsent(
                 order, _ -> new TreePage(new PayloadStore(pages, order), new CellComparator(order)));
-        TreePage.checkDepth(search.pageNumber, search.depth);
         if (page.pageNumber != search.pageNumber) {
             page.loadPage(search.pageNumber, search.depth == 0);
         }
         int found = page.searchKey(search.key);
-        if (!page.isLeaf && (found < 0 || !order.isIndex())) {
-            searches.add(new Search(
-                    search.key, page.children[found < 0 ? ~found : found], search.depth + 1, search.tableRoot));
+        if (!page.isLeaf && found < 0) {
+            searches.add(
+                    new Search(search.key, search.root, page.children[~found], search.depth + 1, search.tableRoot));
         } else if (found >= 0 && search.tableRoot != 0) {
             page.wrapRecord(found, entry);
             int field = entry.getFieldCount() - 1;
             if (entry.isInteger(field)) {
                 SavedKey rowid = new SavedKey(KeyOrder.ROWID);
                 rowid.saveAbbreviation(entry.getInteger(field), entry.getInteger(field));
-                searches.add(new Search(rowid, search.tableRoot, 0, 0));
+                searches.add(new Search(rowid, search.tableRoot, search.tableRoot, 0, 0));
             }
         }
     }

@@ -4,6 +4,9 @@ import java.io.IOException;
 
 /** A b-tree page of which only the references to other pages are parsed. */
 final class RawPage {
+    /** The longest local payload of an index with pages of 512 bytes. */
+    private static final int MAX_ALWAYS_LOCAL_SIZE = 102;
+
     final byte[] image;
 
     private final PageStore pages;
@@ -39,6 +42,41 @@ final class RawPage {
 
     boolean isLeaf() {
         return isLeaf;
+    }
+
+    boolean isIndex() {
+        return isIndex;
+    }
+
+    /** Skips the cells of a leaf from {@code fromIndex} on whose payloads are too short for overflow pages in any b-tree. */
+    int skipLocalCells(int fromIndex) {
+        byte[] bytes = image;
+        int index = fromIndex;
+        for (int pointer = pointersOffset + 2 * index; isLeaf && index < cellCount; index++, pointer += 2) {
+            int offset = Encoding.readShort(bytes, pointer);
+            if (offset >= pages.pageSize || (bytes[offset] & 255) > MAX_ALWAYS_LOCAL_SIZE) {
+                break;
+            }
+        }
+        return index;
+    }
+
+    /** Returns the index of the child that has {@code rowid}, in an interior page of a table. */
+    int searchRowid(long rowid) throws DatabaseFormatException {
+        int low = 0;
+        for (int high = cellCount; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (Encoding.readVarint(image, getCellOffset(middle) + TreePage.CHILD_POINTER_SIZE) < rowid) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    int getPageNumber() {
+        return pageNumber;
     }
 
     int getCellCount() {

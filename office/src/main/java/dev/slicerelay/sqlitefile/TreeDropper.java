@@ -3,7 +3,7 @@ package dev.slicerelay.sqlitefile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Frees all pages of one b-tree, and passes its records in key order to a consumer. */
+/** Frees all pages of one b-tree, and passes its records in key order to a consumer. It checks the depth of the leaves and the order of rowids. */
 final class TreeDropper {
     private final PayloadStore payloads;
     private final CellComparator comparator;
@@ -11,6 +11,9 @@ final class TreeDropper {
     private final TreePage[] path = new TreePage[TreePage.MAX_TREE_DEPTH];
     private final RecordReader record = new RecordReader();
     private int levelCount;
+    private int leafDepth = -1;
+    private boolean hasRowid;
+    private long lastRowid;
 
     TreeDropper(PayloadStore payloads, DatabaseEditor.@Nullable RecordConsumer consumer) {
         this.payloads = payloads;
@@ -26,9 +29,18 @@ final class TreeDropper {
         TreePage page = path[depth];
         page.loadPage(pageNumber, depth == 0);
         boolean isIndex = payloads.order.isIndex();
+        leafDepth = leafDepth < 0 && page.isLeaf ? depth : leafDepth;
+        page.checkLevel(depth == leafDepth);
+        if (!isIndex && page.isLeaf && page.count > 0) {
+            checkRowid(page, page.highKeys[0], true);
+            lastRowid = page.highKeys[page.count - 1];
+        }
         for (int index = 0; index < page.count; index++) {
             if (!page.isLeaf) {
                 dropSubtree(page.children[index], depth + 1);
+                if (!isIndex) {
+                    checkRowid(page, page.highKeys[index], false);
+                }
             }
             if (page.isLeaf || isIndex) {
                 if (consumer != null) {
@@ -42,5 +54,14 @@ final class TreeDropper {
             dropSubtree(page.children[page.count], depth + 1);
         }
         payloads.pages.freePage(pageNumber);
+    }
+
+    /** A separator may equal the rowid before it. */
+    private void checkRowid(TreePage page, long rowid, boolean isRow) throws DatabaseFormatException {
+        if (hasRowid && (rowid < lastRowid || (isRow && rowid == lastRowid))) {
+            throw new DatabaseFormatException(page.pageNumber, "its rowid " + rowid + " follows " + lastRowid);
+        }
+        hasRowid = true;
+        lastRowid = rowid;
     }
 }

@@ -17,7 +17,7 @@ final class TreeWalker {
     /** The children of the level being read, as the words of a {@link BitSet}. */
     private final long[] childWords;
 
-    private final BitSet referencedPages = new BitSet();
+    final BitSet referencedPages = new BitSet();
 
     /** {@code mayBeUncached} is false if the b-trees have been walked before. */
     TreeWalker(PageStore pages, boolean mayBeUncached) {

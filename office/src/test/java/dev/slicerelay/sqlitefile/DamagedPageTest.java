@@ -76,6 +76,54 @@ class DamagedPageTest {
     }
 
     @Test
+    void verifierAcceptsNoDamageThatSqliteFinds() throws Exception {
+        assertThat(isVerified()).isTrue();
+        List<Integer> pageNumbers = findPages("name LIKE 'item%'");
+        pageNumbers.addAll(findPages("name LIKE 'item%' AND pagetype != 'leaf'"));
+        Random random = new Random(2);
+        int acceptedCount = 0;
+        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+            ByteBuffer damaged = ByteBuffer.wrap(original.clone());
+            int pageNumber = pageNumbers.get(random.nextInt(pageNumbers.size()));
+            damagePage(random, damaged.slice((pageNumber - 1) * PAGE_SIZE, PAGE_SIZE));
+            writeFile(damaged.array());
+            if (isVerified()) {
+                acceptedCount++;
+                assertThat(database.queryRows("PRAGMA quick_check"))
+                        .as("trial %d, page %d", trial, pageNumber)
+                        .containsExactly(List.of("ok"));
+            }
+        }
+        assertThat(acceptedCount).isBetween(TRIAL_COUNT / 10, TRIAL_COUNT * 3 / 4);
+    }
+
+    @Test
+    void verifierRefusesAFreeListThatHoldsAnyUsedPage() throws Exception {
+        int firstLeafOffset = (ByteBuffer.wrap(original).getInt(32) - 1) * PAGE_SIZE + 8;
+        for (int pageNumber : findPages("true")) {
+            writeFile(ByteBuffer.wrap(original.clone())
+                    .putInt(firstLeafOffset, pageNumber)
+                    .array());
+            try (FileTransaction source = new FileTransaction(database.file(), PAGE_SIZE)) {
+                assertThatThrownBy(() -> new PageVerifier(source).checkOverflowPages(), "page %d", pageNumber)
+                        .isInstanceOf(DatabaseFormatException.class);
+            }
+        }
+    }
+
+    private boolean isVerified() throws IOException {
+        try (FileTransaction source = new FileTransaction(database.file(), PAGE_SIZE)) {
+            PageVerifier verifier = new PageVerifier(source);
+            verifier.checkOverflowPages();
+            verifier.scanTree(TABLE_ROOT, KeyOrder.ROWID, (_, _) -> {});
+            verifier.scanTree(INDEX_ROOT, INDEX_ORDER, (_, _) -> {});
+            return true;
+        } catch (DatabaseFormatException _) {
+            return false;
+        }
+    }
+
+    @Test
     void refusesAFreeListThatHoldsAPageOfAnyTree() throws Exception {
         int firstLeafOffset = (ByteBuffer.wrap(original).getInt(32) - 1) * PAGE_SIZE + 8;
         for (int pageNumber : findPages("pagetype != 'overflow'")) {

@@ -2,20 +2,21 @@ package dev.slicerelay.sqlitefile.wal;
 
 import dev.slicerelay.sqlitefile.PageSource;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * The pages of a database as of one commit in its WAL. The caller must keep the WAL from restarting, and checkpoints from copying a
- * later commit: by the write lock, or by a {@link CheckpointExclusion}.
+ * later commit: by the write lock, by a {@link CheckpointExclusion}, or by a read transaction.
  */
 public final class CommittedVersion implements PageSource {
     private static final int CHANGE_COUNTER_OFFSET = 24;
     private static final int PAGE_COUNT_OFFSET = 28;
     private static final int VALID_FOR_OFFSET = 92;
 
-    private final WalFiles files;
+    private final ReadAheadFile.Source walIndex;
     private final PrefetchingFile databaseFile;
     private final WalIndexHeader header;
     private final int pageSize;
@@ -26,16 +27,53 @@ public final class CommittedVersion implements PageSource {
 
     /** The WAL must have a committed frame. */
     public CommittedVersion(WalFiles files, PrefetchingFile databaseFile, WalIndexHeader header) throws IOException {
-        header.requireValid();
-        this.files = files;
+        this(
+                databaseFile,
+                files.wal(),
+                new ReadAheadFile.CachedFile(files.walIndex()),
+                requireValid(header),
+                header.getPageSize(),
+                header.getPageCount());
+        readPageCount();
+    }
+
+    private CommittedVersion(
+            PrefetchingFile databaseFile,
+            RandomAccessFile walFile,
+            ReadAheadFile.Source walIndex,
+            WalIndexHeader header,
+            int pageSize,
+            int pageCount)
+            throws IOException {
+        this.walIndex = walIndex;
         this.databaseFile = databaseFile;
         this.header = header;
-        pageSize = header.getPageSize();
-        pageCount = header.getPageCount();
+        this.pageSize = pageSize;
+        this.pageCount = pageCount;
         database = new ReadAheadFile(databaseFile, pageSize, PrefetchingFile.MAX_READ_BYTES);
-        wal = new ReadAheadFile(new ReadAheadFile.CachedFile(files.wal()), pageSize, PrefetchingFile.MAX_READ_BYTES);
-        frames = new FrameIndex(files.walIndex(), header.getCheckpointedFrameCount(), header.getFrameCount());
-        readPageCount();
+        wal = new ReadAheadFile(new ReadAheadFile.CachedFile(walFile), pageSize, PrefetchingFile.MAX_READ_BYTES);
+        frames = new FrameIndex(walIndex, header.getCheckpointedFrameCount(), header.getFrameCount());
+    }
+
+    /** Returns the version of an open read transaction, whose WAL may be empty. Only the result may use {@code wal}. */
+    public static CommittedVersion forReader(
+            PrefetchingFile databaseFile,
+            RandomAccessFile wal,
+            NativeFile walIndex,
+            WalIndexHeader header,
+            int pageSize,
+            int pageCount)
+            throws IOException {
+        if (!header.isConsistent()) {
+            throw new IOException("the wal-index header is being changed");
+        }
+        return new CommittedVersion(
+                databaseFile, wal, new ReadAheadFile.SharedFile(walIndex), header, pageSize, pageCount);
+    }
+
+    private static WalIndexHeader requireValid(WalIndexHeader header) throws IOException {
+        header.requireValid();
+        return header;
     }
 
     /** The wal-index has a greater count than page 1 while a {@link ShadowWriter} has appended pages, and after it was killed. */
@@ -89,6 +127,6 @@ public final class CommittedVersion implements PageSource {
 
     /** Returns the pages that this version's commits have written after {@code frame}, except in {@code skippedFrames}. */
     public BitSet listWrittenPages(int frame, BitSet skippedFrames) throws IOException {
-        return WalIndexReader.listPages(files.walIndex(), frame, header.getFrameCount(), skippedFrames);
+        return WalIndexReader.listPages(walIndex, frame, header.getFrameCount(), skippedFrames);
     }
 }

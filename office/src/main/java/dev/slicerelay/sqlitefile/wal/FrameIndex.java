@@ -1,7 +1,6 @@
 package dev.slicerelay.sqlitefile.wal;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 
 /**
  * The latest frame of each page among some committed frames, as a hash table. Their pages are scattered over the database, so a
@@ -16,7 +15,7 @@ final class FrameIndex {
     private final int shift;
 
     /** Indexes the frames after {@code previousFrame} up to {@code lastFrame}. */
-    FrameIndex(RandomAccessFile walIndex, int previousFrame, int lastFrame) throws IOException {
+    FrameIndex(ReadAheadFile.Source walIndex, int previousFrame, int lastFrame) throws IOException {
         long frameCount = Math.max(1, (long) lastFrame - previousFrame);
         int bitCount = Long.SIZE - Long.numberOfLeadingZeros(frameCount + frameCount / 2);
         entries = new int[Math.toIntExact(2L << bitCount)];

@@ -5,5 +5,5 @@ public interface IoBudget {
     int getByteCount();
 
     /** Ends a merge. Another may follow. */
-    void releaseBudget();
+    default void releaseBudget() {}
 }

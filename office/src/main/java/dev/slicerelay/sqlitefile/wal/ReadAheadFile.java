@@ -3,6 +3,7 @@ package dev.slicerelay.sqlitefile.wal;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 
 /**
  * Reads pages from a file. The size of a read doubles while accesses are nearly sequential. There are two buffers,
@@ -24,6 +25,33 @@ final class ReadAheadFile {
     interface Source {
         /** Returns the number of bytes read, which is not positive at the end of the file. */
         int readBytes(long offset, byte[] target, int targetIndex, int maxLength) throws IOException;
+
+        default void readFully(long offset, byte[] target) throws IOException {
+            for (int length = 0; length < target.length; ) {
+                int count = readBytes(offset + length, target, length, target.length - length);
+                if (count <= 0) {
+                    throw new EOFException("the file ends at offset " + (offset + length));
+                }
+                length += count;
+            }
+        }
+    }
+
+    /** Reads through the page cache, without the file position that other threads use. */
+    record SharedFile(NativeFile file) implements Source {
+        private static final BufferPool BUFFERS = new BufferPool(DirectFile.BLOCK_BYTES);
+
+        @Override
+        public int readBytes(long offset, byte[] target, int targetIndex, int maxLength) throws IOException {
+            ByteBuffer buffer = BUFFERS.acquireBuffer();
+            try {
+                int count = file.readBytes(offset, buffer, maxLength);
+                buffer.get(0, target, targetIndex, count);
+                return count;
+            } finally {
+                BUFFERS.releaseBuffer(buffer);
+            }
+        }
     }
 
     /** Reads through the page cache. */

@@ -109,8 +109,8 @@ public final class StagedPageWriter implements ShadowWriter {
     private void appendBatch() throws IOException {
         WalIndexHeader header = exclusion.readHeader();
         requireStagedPages(header);
-        takenPages.or(
-                WalIndexReader.listPages(files.walIndex(), examinedFrameCount, header.getFrameCount(), ownFrames));
+        takenPages.or(WalIndexReader.listPages(
+                new ReadAheadFile.CachedFile(files.walIndex()), examinedFrameCount, header.getFrameCount(), ownFrames));
         examinedFrameCount = header.getFrameCount();
         Map<Integer, byte[]> pages = new LinkedHashMap<>();
         int pageCount = header.getPageCount();

@@ -29,9 +29,16 @@ public final class WalIndexHeader {
     }
 
     public static WalIndexHeader readHeader(RandomAccessFile walIndex) throws IOException {
+        return readHeader(new ReadAheadFile.CachedFile(walIndex));
+    }
+
+    public static WalIndexHeader readHeader(NativeFile walIndex) throws IOException {
+        return readHeader(new ReadAheadFile.SharedFile(walIndex));
+    }
+
+    private static WalIndexHeader readHeader(ReadAheadFile.Source walIndex) throws IOException {
         byte[] bytes = new byte[CHECKPOINTED_FRAME_COUNT_OFFSET + Integer.BYTES];
-        walIndex.seek(0);
-        walIndex.readFully(bytes);
+        walIndex.readFully(0, bytes);
         return new WalIndexHeader(bytes);
     }
 

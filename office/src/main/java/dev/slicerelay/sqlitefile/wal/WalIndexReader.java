@@ -1,7 +1,6 @@
 package dev.slicerelay.sqlitefile.wal;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
@@ -15,15 +14,16 @@ final class WalIndexReader {
     }
 
     /** Visits the frames after {@code previousFrame} up to {@code lastFrame} in ascending order. */
-    static void readFrames(RandomAccessFile walIndex, int previousFrame, int lastFrame, FrameVisitor visitor)
+    static void readFrames(ReadAheadFile.Source walIndex, int previousFrame, int lastFrame, FrameVisitor visitor)
             throws IOException {
         for (int frame = previousFrame + 1; frame <= lastFrame; ) {
             int slot = WalIndexWriter.getSlot(frame);
             int[] pageNumbers = new int[Math.min(lastFrame + 1 - frame, WalIndexWriter.REGION_SLOT_COUNT - slot)];
             byte[] bytes = new byte[pageNumbers.length * Integer.BYTES];
-            walIndex.seek((long) WalIndexWriter.getRegionIndex(frame) * WalIndexWriter.REGION_BYTES
-                    + (long) slot * Integer.BYTES);
-            walIndex.readFully(bytes);
+            walIndex.readFully(
+                    (long) WalIndexWriter.getRegionIndex(frame) * WalIndexWriter.REGION_BYTES
+                            + (long) slot * Integer.BYTES,
+                    bytes);
             ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asIntBuffer().get(pageNumbers);
             for (int pageNumber : pageNumbers) {
                 visitor.acceptFrame(pageNumber, frame++);
@@ -32,7 +32,7 @@ final class WalIndexReader {
     }
 
     /** Returns the pages of the frames after {@code previousFrame} up to {@code lastFrame}, other than {@code skippedFrames}. */
-    static BitSet listPages(RandomAccessFile walIndex, int previousFrame, int lastFrame, BitSet skippedFrames)
+    static BitSet listPages(ReadAheadFile.Source walIndex, int previousFrame, int lastFrame, BitSet skippedFrames)
             throws IOException {
         BitSet pages = new BitSet();
         readFrames(walIndex, previousFrame, lastFrame, (pageNumber, frame) -> {

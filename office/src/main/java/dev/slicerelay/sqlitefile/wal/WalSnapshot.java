@@ -151,10 +151,14 @@ public final class WalSnapshot implements PageSource {
         if (framePages == null) {
             int firstFrame = Math.clamp(header.getCheckpointedFrameCount(), 0, position.frameCount()) + 1;
             int[] pageNumbers = new int[position.frameCount() + 1 - firstFrame];
-            WalIndexReader.readFrames(files.walIndex(), firstFrame - 1, position.frameCount(), (pageNumber, frame) -> {
-                pageNumbers[frame - firstFrame] = pageNumber;
-                pageFilter.set(pageNumber & FILTER_MASK);
-            });
+            WalIndexReader.readFrames(
+                    new ReadAheadFile.CachedFile(files.walIndex()),
+                    firstFrame - 1,
+                    position.frameCount(),
+                    (pageNumber, frame) -> {
+                        pageNumbers[frame - firstFrame] = pageNumber;
+                        pageFilter.set(pageNumber & FILTER_MASK);
+                    });
             framePages = pageNumbers;
         }
         return framePages;

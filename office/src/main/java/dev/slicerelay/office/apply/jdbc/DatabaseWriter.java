@@ -291,6 +291,7 @@ final class DatabaseWriter implements AutoCloseable {
                 }
             }
         } finally {
+            prefetcher.recordDeliveryEnd();
             dropChildIndexes();
         }
     }

@@ -8,6 +8,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -15,6 +16,7 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.IndexCheck;
+import dev.slicerelay.office.apply.merge.PageAudit;
 import dev.slicerelay.office.apply.migration.KeyLabels;
 import dev.slicerelay.office.apply.migration.SchemaMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
@@ -45,6 +47,9 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     /** Looking up each row in each index takes several times as long as the scan, which a reconciliation waits for. */
     private static final long MAX_INDEX_CHECK_ROW_COUNT = 500_000;
 
+    /** SQLite checks a smaller table in the time that a {@link PageAudit} needs to start. */
+    private static final long MIN_PAGE_AUDIT_ROW_COUNT = 10_000;
+
     private final Dialect reader;
     private final @Nullable Schema stored;
     private final Schema schema;
@@ -60,6 +65,9 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     private @Nullable List<DiscardedRows> discardedRows;
     private final BinaryOperator<String> renamedValues;
     private volatile IndexCheck largeSliceCheck = IndexCheck.CHECKSUMS;
+    private final MachineQueue queue = MachineQueue.forCurrentUser();
+    private final AuditThrottle throttle =
+            new AuditThrottle(() -> largeSliceCheck == IndexCheck.CHECKSUMS && queue.isContended());
     private long storedRowCount;
     /** Whether the scan is looking for orphans and has found none. */
     private boolean orphanFree;
@@ -112,12 +120,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                     : scanStoredRows(table, mapping, pendingKeyHashes, consumer);
             if (!scannedTables.get(table)) {
                 if (mapping != null && schema.equals(stored)) {
-                    reader.checkTableStorage(
-                            mapping.local().name(),
-                            storedRowCount + rowCount <= MAX_INDEX_CHECK_ROW_COUNT
-                                    ? IndexCheck.LOOKUPS
-                                    : largeSliceCheck,
-                            closed::get);
+                    checkStorage(mapping.local().name(), rowCount);
                 }
                 orphanFree = orphanFree
                         && mapping != null
@@ -132,6 +135,23 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
             throw new OfficeDatabaseException(
                     "cannot read table " + schema.getTable(table).getDisplayName() + ": " + reader.describeError(e), e);
         }
+    }
+
+    private void checkStorage(TableName table, long rowCount) throws SQLException {
+        IndexCheck check =
+                storedRowCount + rowCount <= MAX_INDEX_CHECK_ROW_COUNT ? IndexCheck.LOOKUPS : largeSliceCheck;
+        if (check != IndexCheck.LOOKUPS
+                && rowCount >= MIN_PAGE_AUDIT_ROW_COUNT
+                && PageAudit.supportsDatabase(reader)
+                && new PageAudit(reader, requireNonNull(catalog), this::recordRow).isProvedIntact(table)) {
+            return;
+        }
+        reader.checkTableStorage(table, check, closed::get);
+    }
+
+    private void recordRow() {
+        requireOpen();
+        throttle.recordRow();
     }
 
     @Override
@@ -192,7 +212,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                             + mapping.local().formatRowSource());
         }
         reader.getRowStatements().scanImages(schema, table, sql, image -> {
-            requireOpen();
+            recordRow();
             rowCount[0]++;
             row.wrap(image);
             if (pendingKeyHashes.length == 0

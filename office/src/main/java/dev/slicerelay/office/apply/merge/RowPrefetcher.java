@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.merge;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -20,6 +21,8 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the stored rows of a small delivery from the disk together, before SQL takes the write lock and would read them one by one.
- * It does so only while the process has to read from the disk. It affects only speed, so it ignores its failures. Not thread-safe.
+ * It does so only while the process has to read from a slow or busy disk, because it repeats the searches.
+ * It affects only speed, so it ignores its failures. Not thread-safe.
  */
 public final class RowPrefetcher {
     private static final Logger LOG = LoggerFactory.getLogger(RowPrefetcher.class);
@@ -38,11 +42,19 @@ public final class RowPrefetcher {
     /** If the process has read less since the start of the last delivery, the next one probably finds its pages in the cache. */
     private static final long MIN_READ_BYTES = 16 * 1024;
 
+    /** A fast disk serves the reads of a live delivery one by one in less time. */
+    private static final long SLOW_DELIVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long SLOW_DISK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final MachineQueue queue = MachineQueue.forCurrentUser();
     private final Dialect dialect;
     private final LongFunction<@Nullable LocalCatalog> cachedCatalogs;
     private @Nullable LayoutCatalog catalog;
     private long catalogVersion;
     private long previousReadBytes;
+    private OptionalLong coldStartNanos = OptionalLong.empty();
+    private long slowEndNanos = System.nanoTime();
 
     /** {@code cachedCatalogs} returns the catalog of a schema version, or null if it is not known. */
     public RowPrefetcher(Dialect dialect, LongFunction<@Nullable LocalCatalog> cachedCatalogs) {
@@ -64,12 +76,24 @@ public final class RowPrefetcher {
             boolean isCold = readBytes - previousReadBytes >= MIN_READ_BYTES;
             previousReadBytes = readBytes;
             if (isCold) {
-                prefetchRows(schema, chunks, access.createPrefetcher());
+                coldStartNanos = OptionalLong.of(System.nanoTime());
+                if (System.nanoTime() - slowEndNanos < 0 || queue.isContended()) {
+                    prefetchRows(schema, chunks, access.createPrefetcher());
+                }
             }
         } catch (IOException | SQLException | RuntimeException e) {
             // Without a snapshot, the reads of the catalog may contradict each other after concurrent DDL.
             LOG.debug("Cannot prefetch the rows of a delivery", e);
         }
+    }
+
+    /** Follows each delivery. */
+    public void recordDeliveryEnd() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - coldStartNanos.orElse(nowNanos) > SLOW_DELIVERY_NANOS) {
+            slowEndNanos = nowNanos + SLOW_DISK_NANOS;
+        }
+        coldStartNanos = OptionalLong.empty();
     }
 
     private void prefetchRows(Schema schema, Iterable<Message.Chunk> chunks, PathPrefetcher paths)

@@ -76,7 +76,11 @@ final class IntegrityCheck {
 
     /** Throws if a page is both free and in use. SQLite would allocate it without an error, and overwrite its rows. */
     static void checkFreePages(SqlSession session) throws SQLException {
-        if (session.queryLong("PRAGMA freelist_count") == 0) {
+        if (session.queryLong("PRAGMA freelist_count") == 0
+                || PageSnapshot.passesCheck(session, verifier -> {
+                    verifier.checkOverflowPages();
+                    return true;
+                })) {
             return;
         }
         try {

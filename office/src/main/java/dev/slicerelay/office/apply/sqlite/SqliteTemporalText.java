@@ -10,6 +10,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,6 +20,12 @@ import java.util.concurrent.TimeUnit;
  * a record in place. Times, and values outside the years 1 to 9999, keep PostgreSQL's form. Not thread-safe.
  */
 final class SqliteTemporalText {
+    static final long NOT_PARSED = Long.MIN_VALUE;
+
+    /** The number of 2000-01-01, if 0000-03-01 is day 1. */
+    private static final long EPOCH_MARCH_DAY =
+            ChronoUnit.DAYS.between(LocalDate.of(0, 3, 1), LocalDate.of(2000, 1, 1)) + 1;
+
     private static final long EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
     private static final long MIN_DAY = LocalDate.of(1, 1, 1).toEpochDay() - EPOCH_DAY;
     private static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay() - EPOCH_DAY;
@@ -71,6 +79,42 @@ final class SqliteTemporalText {
             }
         }
         return true;
+    }
+
+    /** Returns the value for which {@link #formatValue} returns {@code text} in the fixed form, or {@link #NOT_PARSED}. */
+    long parseValue(ValueKind kind, String text) {
+        byte[] expected = getBuffer(kind);
+        if ((kind != ValueKind.DATE && kind != ValueKind.TIMESTAMP && kind != ValueKind.TIMESTAMPTZ)
+                || text.length() != expected.length) {
+            return NOT_PARSED;
+        }
+        byte[] bytes = text.getBytes(US_ASCII);
+        if (bytes.length != expected.length) {
+            return NOT_PARSED;
+        }
+        // A year that starts in March has its leap day at the end. Any invalid field fails the comparison below.
+        int month = parsePair(bytes, 5);
+        int year = 100 * parsePair(bytes, 0) + parsePair(bytes, 2) - (month <= 2 ? 1 : 0);
+        int century = divideBy100(year);
+        long value = 365L * year
+                + (year >> 2)
+                - century
+                + (century >> 2)
+                + (153 * (month <= 2 ? month + 9 : month - 3) + 2) / 5
+                + parsePair(bytes, 8)
+                - EPOCH_MARCH_DAY;
+        if (kind != ValueKind.DATE) {
+            long seconds = (parsePair(bytes, 11) * 60L + parsePair(bytes, 14)) * 60 + parsePair(bytes, 17);
+            value = value * MICROS_PER_DAY
+                    + seconds * MICROS_PER_SECOND
+                    + (parsePair(bytes, 20) * 100L + parsePair(bytes, 22)) * 100
+                    + parsePair(bytes, 24);
+        }
+        return tryWriteText(value, expected, 0, expected.length) && Arrays.equals(bytes, expected) ? value : NOT_PARSED;
+    }
+
+    private static int parsePair(byte[] text, int offset) {
+        return 10 * text[offset] + text[offset + 1] - 11 * '0';
     }
 
     private byte[] getBuffer(ValueKind kind) {

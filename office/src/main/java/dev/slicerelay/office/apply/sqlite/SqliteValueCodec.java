@@ -196,6 +196,10 @@ final class SqliteValueCodec extends ValueCodec {
     }
 
     private long decodeText(Column column, String value) {
+        long stored = temporalText.parseValue(column.kind(), value);
+        if (stored != SqliteTemporalText.NOT_PARSED) {
+            return stored;
+        }
         long parsed = PostgresText.parseLong(column, value);
         // Another spelling of the same value would neither sort nor match as a key like the one that is bound.
         requireValid(column, encodeLong(column, parsed).toString().equals(value));

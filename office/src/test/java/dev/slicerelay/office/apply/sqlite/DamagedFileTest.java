@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.catalog.Surrogates;
+import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
+import dev.slicerelay.office.apply.merge.PageAudit;
 import dev.slicerelay.testkit.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -22,6 +25,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +79,41 @@ class DamagedFileTest {
 
         assertThatThrownBy(() -> office.computeDifference(List.of("item|1|apple")))
                 .hasMessageContaining("damaged");
+    }
+
+    /** The index has no condition, so its checksum comes from the pages, of which the WAL has the last ones. */
+    @Test
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void pageAuditAcceptsOnlyIndexesThatMatchTheirRows() throws Exception {
+        office.executeSql(
+                "WITH RECURSIVE ids (id) AS (SELECT 2 UNION ALL SELECT id + 1 FROM ids LIMIT 5000)"
+                        + " INSERT INTO item SELECT id, nullif(printf('%.*c', id % 300, 'x'), 'xx') FROM ids",
+                "ALTER TABLE item ADD weight",
+                "UPDATE item SET weight = iif(id % 3, id, id / 7.0) WHERE id % 2",
+                "CREATE INDEX by_weight ON item (weight DESC, name COLLATE NOCASE)");
+        assertThat(isProvedIntact()).isTrue();
+
+        // The end of a page is then a cell, and not a free block.
+        office.executeSql("VACUUM");
+        int end = queryInt("SELECT max(pageno) FROM dbstat WHERE name = 'by_name' AND pagetype = 'leaf'") * pageSize;
+        editFile(file -> {});
+        assertThat(isProvedIntact()).isTrue();
+        editFile(file -> file.put(end - 1, (byte) (file.get(end - 1) ^ 1)));
+        assertThat(office.queryRows("PRAGMA integrity_check")).doesNotContain("ok");
+        assertThat(isProvedIntact()).isFalse();
+
+        office.executeSql("REINDEX");
+        assertThat(isProvedIntact()).isTrue();
+        office.executeSql("CREATE INDEX by_length ON item (length(name))");
+        assertThat(isProvedIntact()).isFalse();
+    }
+
+    private boolean isProvedIntact() throws SQLException {
+        try (Dialect reader =
+                new SqliteDialect(SqliteSessions.openSession(office.getTarget(), "BEGIN"), new Surrogates(), null)) {
+            return new PageAudit(reader, reader.readCatalog(), () -> {})
+                    .isProvedIntact(reader.getTableName(SCHEMA.getTable(0)));
+        }
     }
 
     @Test
