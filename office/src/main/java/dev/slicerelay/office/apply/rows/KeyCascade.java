@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,10 @@ final class KeyCascade {
     private final Map<TableName, List<Path>> pathsByTable = new LinkedHashMap<>();
 
     /** The rows that have the old values of {@code rootColumns} in {@code columns}. */
-    private record Path(List<String> columns, List<Integer> rootColumns) {}
+    record Path(List<String> columns, List<Integer> rootColumns) {}
+
+    /** A table with one path. {@code changedPositions} are indexes of the path's columns. */
+    record Target(LocalTable table, @Nullable BoundTable replicatedTable, Path path, List<Integer> changedPositions) {}
 
     private final BoundTable root;
     private final Row oldRow;
@@ -94,6 +99,23 @@ final class KeyCascade {
         }
     }
 
+    /** Returns nothing if a table has several paths, for which a {@link CascadeBatch} would have to update a row twice. */
+    Optional<List<Target>> findTargets() {
+        if (pathsByTable.values().stream().anyMatch(paths -> paths.size() > 1)) {
+            return Optional.empty();
+        }
+        List<Target> targets = new ArrayList<>();
+        pathsByTable.forEach((name, paths) -> {
+            Path path = paths.getFirst();
+            List<Integer> positions = IntStream.range(0, path.columns().size())
+                    .filter(position -> isChanged(path.rootColumns().get(position)))
+                    .boxed()
+                    .toList();
+            targets.add(new Target(schema.getCatalog().getTable(name), findReplicatedTable(name), path, positions));
+        });
+        return Optional.of(targets);
+    }
+
     /** A replicated row that the statements change. */
     @SuppressWarnings("ArrayRecordComponent")
     record ChangedRow(BoundTable table, byte[] image, byte[] newKey) {}
@@ -131,7 +153,7 @@ final class KeyCascade {
         return rows;
     }
 
-    private byte[] computeNewKey(BoundTable table, Row row, List<Path> paths) {
+    byte[] computeNewKey(BoundTable table, Row row, List<Path> paths) {
         RowWriter key = new RowWriter(table.getTable().keyColumns().size());
         for (int index : table.getTable().keyColumns()) {
             Column column = table.getTable().columns().get(index);
@@ -210,6 +232,11 @@ final class KeyCascade {
             return SqlText.quoteName(column.name()) + " " + column.equalityOperator() + " "
                     + formatParameter(column, oldRow, path.rootColumns().get(position), parameters);
         });
+    }
+
+    String formatOldAndNewValue(LocalColumn column, int rootColumn, List<@Nullable Object> parameters) {
+        return formatParameter(column, oldRow, rootColumn, parameters) + ", "
+                + formatParameter(column, newRow, rootColumn, parameters);
     }
 
     private String formatParameter(LocalColumn column, Row row, int rootColumn, List<@Nullable Object> parameters) {

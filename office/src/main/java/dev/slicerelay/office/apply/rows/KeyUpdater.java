@@ -28,6 +28,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class KeyUpdater {
     private static final Logger LOG = LoggerFactory.getLogger(KeyUpdater.class);
+    private static final int MAX_BATCH_SIZE = 500;
 
     private final Dialect dialect;
     private final BoundSchema schema;
@@ -116,11 +122,11 @@ public final class KeyUpdater {
                 }
             }
         }
-        for (KeyOrigin update : List.copyOf(updatesByKey.values())) {
-            if (!updatesByPresentKey.containsKey(ByteBuffer.wrap(update.key()))) {
-                followChain(table, update.key(), updatesByKey);
-            }
-        }
+        List<byte[]> freeKeys = updatesByKey.values().stream()
+                .map(KeyOrigin::key)
+                .filter(key -> !updatesByPresentKey.containsKey(ByteBuffer.wrap(key)))
+                .toList();
+        followChains(table, freeKeys, updatesByKey);
         while (!updatesByKey.isEmpty()) {
             rotateCycle(table, updatesByKey);
         }
@@ -140,14 +146,95 @@ public final class KeyUpdater {
         return rowsByKey.containsKey(new RowKey(table, originalKey)) ? null : originalKey;
     }
 
-    /** Fills {@code freeKey}, then the key that this has freed, and so on. Removes those updates. */
-    private void followChain(BoundTable table, byte[] freeKey, Map<ByteBuffer, KeyOrigin> updatesByKey)
+    /** Fills {@code freeKeys}, then the keys that this has freed, and so on. Removes those updates. */
+    private void followChains(BoundTable table, List<byte[]> freeKeys, Map<ByteBuffer, KeyOrigin> updatesByKey)
             throws SQLException {
-        for (KeyOrigin update = updatesByKey.remove(ByteBuffer.wrap(freeKey));
-                update != null;
-                update = updatesByKey.remove(ByteBuffer.wrap(update.previousKey()))) {
-            moveRow(table, update.previousKey(), update.key());
+        for (List<byte[]> keys = freeKeys; !keys.isEmpty(); ) {
+            List<KeyOrigin> updates = keys.stream()
+                    .map(key -> updatesByKey.remove(ByteBuffer.wrap(key)))
+                    .filter(Objects::nonNull)
+                    .toList();
+            for (int start = 0; start < updates.size(); start += MAX_BATCH_SIZE) {
+                moveRows(table, updates.subList(start, Math.min(updates.size(), start + MAX_BATCH_SIZE)));
+            }
+            keys = updates.stream().map(KeyOrigin::previousKey).toList();
         }
+    }
+
+    /** Applies {@code updates}, none of which takes a key that another frees. */
+    private void moveRows(BoundTable table, List<KeyOrigin> updates) throws SQLException {
+        Set<KeyOrigin> moved = Collections.newSetFromMap(new IdentityHashMap<>());
+        if (updates.size() > 1) {
+            Set<ByteBuffer> takenKeys =
+                    findStoredKeys(table, updates.stream().map(KeyOrigin::key).toList());
+            Map<ByteBuffer, KeyOrigin> plainUpdates = new LinkedHashMap<>();
+            updates.stream()
+                    .filter(update -> !takenKeys.contains(ByteBuffer.wrap(update.key())))
+                    .forEach(update -> plainUpdates.put(ByteBuffer.wrap(update.previousKey()), update));
+            List<Change> rows = plainUpdates.values().stream()
+                    .map(update -> new Change(table.getIndex(), update.previousKey(), null))
+                    .toList();
+            writer.readStoredImages(table, rows, part -> moved.addAll(moveTogether(table, part, plainUpdates)));
+        }
+        for (KeyOrigin update : updates) {
+            if (!moved.contains(update)) {
+                moveRow(table, update.previousKey(), update.key());
+            }
+        }
+    }
+
+    /** Gives the stored ones of {@code rows} their unused new keys, and returns the updates that have succeeded. */
+    private List<KeyOrigin> moveTogether(BoundTable table, List<Change> rows, Map<ByteBuffer, KeyOrigin> updates)
+            throws SQLException {
+        List<KeyCascade.Target> targets = null;
+        List<KeyOrigin> selected = new ArrayList<>();
+        List<KeyCascade> cascades = new ArrayList<>();
+        for (Change row : Change.selectMatching(rows, change -> change.storedImage != null)) {
+            KeyOrigin update = Objects.requireNonNull(updates.get(ByteBuffer.wrap(row.key)));
+            byte[] image = row.getStoredImage();
+            KeyCascade cascade =
+                    new KeyCascade(dialect, schema, table, image, replaceKey(table, image, update.key()), true);
+            List<KeyCascade.Target> found = cascade.findTargets().orElse(null);
+            targets = targets == null ? found : targets;
+            if (found != null && found.equals(targets) && CascadeBatch.fitsParameters(found, cascades.size() + 1)) {
+                selected.add(update);
+                cascades.add(cascade);
+            }
+        }
+        if (targets == null) {
+            return List.of();
+        }
+        List<byte[]> keys = selected.stream().map(KeyOrigin::key).toList();
+        CascadeBatch batch = new CascadeBatch(dialect, targets, cascades);
+        List<KeyCascade.ChangedRow> changedRows = new ArrayList<>();
+        SQLException error = dialect.getTransactions().runInSavepoint(() -> {
+            if (!table.getTable().hasSyntheticKey() && localValues.hasEntries(table)) {
+                localValues.detachEntries(table, table.createKeyBatch(keys, key -> key));
+            }
+            changedRows.addAll(batch.readChangedRows());
+            batch.executeUpdates();
+            if (findStoredKeys(table, keys).size() < keys.size()) {
+                throw RejectedWriteException.forIgnoredChange();
+            }
+        });
+        if (error != null) {
+            LOG.debug("Updating the keys of table {} one by one", table.getLocal().name(), error);
+            return List.of();
+        }
+        writer.getCaseFoldedSearch().invalidateTable(table);
+        recordChanges(changedRows);
+        return selected;
+    }
+
+    private Set<ByteBuffer> findStoredKeys(BoundTable table, List<byte[]> keys) throws SQLException {
+        Set<ByteBuffer> stored = new HashSet<>();
+        writer.readStoredImages(
+                table,
+                keys.stream().map(key -> new Change(table.getIndex(), key, null)).toList(),
+                rows -> rows.stream()
+                        .filter(row -> row.storedImage != null)
+                        .forEach(row -> stored.add(ByteBuffer.wrap(row.key))));
+        return stored;
     }
 
     /** Rows that exchange their keys need a temporary one. */
@@ -168,13 +255,13 @@ public final class KeyUpdater {
                     localValues.moveEntries(table, first.previousKey(), temporaryKey);
                 }
                 updatesByKey.put(ByteBuffer.wrap(first.key()), KeyOrigin.forKnownRow(first.key(), temporaryKey));
-                followChain(table, first.previousKey(), updatesByKey);
+                followChains(table, List.of(first.previousKey()), updatesByKey);
                 return;
             }
         }
         requireNoLocalChild(table, first.previousKey());
         updatesByKey.remove(ByteBuffer.wrap(first.key()));
-        followChain(table, first.previousKey(), updatesByKey);
+        followChains(table, List.of(first.previousKey()), updatesByKey);
         detachLocalValues(table, first.key());
     }
 

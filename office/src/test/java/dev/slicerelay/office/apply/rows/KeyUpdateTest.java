@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.jdbc.KeyChangeTestBase;
+import dev.slicerelay.office.apply.jdbc.TestOffice;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -40,6 +41,45 @@ class KeyUpdateTest extends KeyChangeTestBase {
         assertThat(office.listExceptions()).isEmpty();
         assertThat(listSavedValues()).isEmpty();
         assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
+    }
+
+    /** The shifted keys overlap the old ones, one new key has saved values, and a trigger may refuse one row of a batch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manyKeysAreUpdatedTogether(boolean hasRefusal) throws SQLException {
+        int rowCount = 700;
+        int offset = 600;
+        loadItems(
+                "id integer; name text",
+                IntStream.concat(IntStream.range(0, rowCount), IntStream.of(1000))
+                        .mapToObj(id -> id + "|n" + id)
+                        .toArray(String[]::new));
+        office.deliverChanges("-item|1000");
+        String type = engine == TestOffice.Engine.SQLITE ? "text" : "bigint";
+        office.executeSql(
+                "CREATE TABLE note (item_id " + type + " REFERENCES item, label text, PRIMARY KEY (item_id, label))",
+                "CREATE TABLE reply (item_id " + type + ", label text, FOREIGN KEY (item_id, label) REFERENCES note)",
+                "INSERT INTO note SELECT id, name FROM item",
+                "INSERT INTO reply SELECT * FROM note");
+        if (hasRefusal) {
+            office.addRefusal("item", "UPDATE", "old.id = 650 AND old.name = 'n650'");
+        }
+
+        office.setOrigins(
+                0,
+                true,
+                IntStream.range(0, rowCount)
+                        .mapToObj(id -> id + ">" + (id + offset))
+                        .toList());
+        office.reconcileRows(IntStream.range(0, rowCount)
+                .mapToObj(id -> "item|" + (id + offset) + "|n" + id)
+                .toArray(String[]::new));
+
+        assertThat(office.queryRows("SELECT 1 FROM item JOIN reply ON id = CAST(item_id AS integer)"
+                        + " WHERE label = name AND shelf = 's' || (id - " + offset + ")"))
+                .hasSize(rowCount);
+        assertThat(listSavedValues()).containsExactly("\"id~\"|[\"1000\"]|s1000");
+        assertThat(office.listExceptions()).isEmpty();
     }
 
     @Test
