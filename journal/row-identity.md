@@ -26,6 +26,22 @@ and the relay's proof replaces only 620 lines.
 - Local foreign keys moved to any new key with equal values. The values cannot show whether an application will use the old column or the new
   one, but it does use the name, so they now follow that.
 
+**Batches.** The office first updated keys one by one, with about ten statements and a savepoint each. Updates whose new keys are free now share one
+statement per table. One delivery that updates every key of a table with a local column and a local child, in a test office on a shared machine:
+
+| | One by one, one run | 500 at a time, one run |
+|---|---|---|
+| SQLite, 300,000 rows | 59 s | 17 s |
+| PostgreSQL, 30,000 rows | 115 s | 3.0 s |
+
+A shift of all keys by 1 frees one key at a time, and a table with two paths to the key would be updated twice in one statement. Both still go one by one.
+
+## What is not fixed yet
+
+A relay that is built after an update of a key has no entry for it, and sends an office that was offline a delete and an insert. Its local values stay saved
+under the old key. Treating every such row as unknown would stop that office for each ordinary delete beside an insert. The fix is to copy the log
+from another relay, or to archive it at the source, whose journal no longer has the records.
+
 ## What has no fix
 
 | Case | Why |

@@ -1,5 +1,8 @@
 # Writes beside a key's swap made a copy count as a renumbering
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** an independent tester of [the relay's proof](unproven-key-copy.md) (a model). Local foreign keys stayed on the dropped column, and saved values did not return.
 
 **Cause.** `KeyComparer` took values that had moved to another key for evidence, although its two states also differ by all writes during the copy.

@@ -1,5 +1,8 @@
 # A change of the key lost local values, or gave them to other rows
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** an independent tester of the office's writes (a model), and in the manual's own caveats.
 
 | Trigger | Result |

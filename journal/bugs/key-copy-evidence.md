@@ -1,5 +1,8 @@
 # A moved value outweighed a copied key
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** an independent tester of references and keys (a model), who reviewed the fix in [bug-key-change-row-identity](key-change-row-identity.md).
 
 In each case an office receives a `bigint` copy of `id` and the drop of `id` together.

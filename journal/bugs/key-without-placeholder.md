@@ -1,5 +1,8 @@
 # Local children lost a leaving parent if the new key's type had no placeholder
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found** in the manual's caveats. A row with a local child left while its table got a key of type `inet`. A PostgreSQL office removed it, and the child was an orphan.
 
 **Cause.** `KeyPlaceholders` gave every type that travels as text the value `~removed-0`, which most of them refuse. The table was then emptied and reloaded.

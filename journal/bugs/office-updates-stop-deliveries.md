@@ -1,5 +1,8 @@
 # Many updates of the offices table stopped all deliveries
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> [Office identity](../office-identity.md) has replaced it, and `OfficeTrackerTest` has the cases.
+
 **Found by** an independent tester (a model), who reviewed the [detection of reused ids](reused-office-id.md). Nothing had arrived 125 s after a transaction with 299,200 updates.
 
 **Cause.** The source split both images of each record with regular expressions, twice, and hashed every field. The relay's call timed out and began again.

@@ -1,5 +1,8 @@
 # A branch that left with a rewrite, swap or reload kept its token for the next one
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> [Office identity](../office-identity.md) has replaced it, and `OfficeTrackerTest` has the cases.
+
 **Found by** an independent tester (a model), who reviewed the [detection of reused ids](reused-office-id.md). The tests of the fix found the last four rows below.
 
 **Symptom.** York's office was emptied, and then received the customers of Hull, which had taken its id. `status` showed no warning.

@@ -1,5 +1,8 @@
 # Issues of changed keys that stay open
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** independent testers and the fixers of keys (models), and in the manual's caveats. `OpenKeyIssuesTest` and `OpenMigrationIssuesTest` show each.
 
 | Issue | Cause | Why no fix was chosen |

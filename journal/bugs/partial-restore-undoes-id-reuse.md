@@ -1,5 +1,8 @@
 # A restore without the schema `slicerelay` gave a token the earlier branch's rows
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> The [control log](../control-log.md) has replaced it, and `RestoredControlTest` has the cases.
+
 **Found by** an independent tester of the core (a model). Lima had taken Rome's id, the restore brought Rome back, and Lima's office received its customers.
 
 **Cause.** The source had lost no token, so [nothing compared its row](restore-undoes-id-reuse.md). To the tracking of offices, the restore was a swap that renamed a branch.

@@ -1,5 +1,8 @@
 # A row whose key equalled a placeholder replaced the retained row
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** a fixer of keys (a model). A row was retained under a generated key. When the source delivered a row with that key, it overwrote the retained
 one, and got its local values and children. It also got them if a placeholder without an identity had been deleted, because that saved them under its key.
 

@@ -1,5 +1,8 @@
 # `max_removal_percent` did not count rows that a new foreign key holds
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Only the office counts removals now, and `RemovalLimitTest` has the cases.
+
 **Found by** an independent tester of the operator's tools (a model). A `NOT VALID` foreign key whose parent row did not exist yet emptied a table at the
 office, under a limit of 20%.
 

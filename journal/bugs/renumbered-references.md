@@ -1,5 +1,8 @@
 # Replicated references did not follow a renumbered key
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** an independent tester of references and keys (a model), whose cases a fixer ran.
 
 | Trigger | Result | Cause |

@@ -1,5 +1,8 @@
 # A restore of the source ended a pause
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> The [control log](../control-log.md) has replaced it, and `RestoredControlTest` has the cases.
+
 **Found by** a reviewer of the manual (a model), where it was a known exception.
 
 **Symptom.** The source was restored to a backup from before `pause`. After `accept-history`, the paused office received deliveries, and lost the

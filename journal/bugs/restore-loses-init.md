@@ -1,5 +1,8 @@
 # A restore undid the exclusions of a later `init`
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> The [control log](../control-log.md) has replaced it, and `ControlGuardTest` has the cases.
+
 **Found by** a reviewer (a model), and shown by an independent tester of the core (a model).
 
 **Symptom.** A backup preceded an `init` that excluded a column and rows. After the restore every office received them, and no command said so.

@@ -1,5 +1,8 @@
 # A restore that undoes a branch's rename can suspend its token
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Such a token is now [paused and not suspended](../office-identity.md#updates-that-a-restore-undoes), and `RestoredControlTest` has the cases.
+
 **Found by** a reviewer (a model), and confirmed by a test. This is not fixed.
 
 **Cause.** A [lost token](restore-undoes-id-reuse.md) continues if its row has the same insertion id, and otherwise the values decide. A rewrite of the offices table

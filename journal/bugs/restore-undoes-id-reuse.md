@@ -1,5 +1,8 @@
 # After a restore, a lost token served another branch
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> The [control log](../control-log.md) has replaced it, and `RestoredControlTest` has the cases.
+
 **Found by** an independent tester of failover (a model): a restore lost Lyon and rewound its sequence, Oslo got the id, and Lyon's office received Oslo's customers. A developer (a model)
 found the reverse: a restore gave Hull's id back to York, whose rows Hull's token could then read.
 

@@ -1,5 +1,8 @@
 # A migration that changed no office id paused all deliveries
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> [Office identity](../office-identity.md) has replaced it, and `OfficeTrackerTest` has the cases.
+
 **Found by** an independent tester (a model), who reviewed the [guard against renumbered offices](renumbered-offices.md), with `ALTER sort_order TYPE bigint USING sort_order - 1`.
 
 **Cause.** After any rewrite, a unique value that had moved to another id outweighed one that had stayed. `token reinstate --all` failed, because it compiled the rules that were refused.

@@ -1,5 +1,8 @@
 # A saved local reference got another parent after a renumbering
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** an independent reviewer (a model), by reading; a test confirmed it.
 
 **Symptom.** A row with a local foreign key column left the office. The parent's table was renumbered, and the row returned with the old number.

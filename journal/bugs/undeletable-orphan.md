@@ -14,4 +14,4 @@ Each way out breaks another promise:
 
 So the row stays and is reported: `status` names its table, and `verify` exits 1.
 
-**Test.** `OpenKeyIssuesTest.retainedRowHasItsParentUnderANewForeignKey`, which is expected to fail.
+**Test.** `OpenMigrationIssuesTest.retainedRowHasItsParentUnderANewForeignKey`, which is expected to fail.

@@ -1,5 +1,8 @@
 # After a restore, a relay that had missed a rotation made offices exit
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> The [control log](../control-log.md) has replaced it, and `CredentialRestoreTest` has the cases.
+
 **Found by** a reviewer (a model), and shown by an independent tester of the core (a model).
 
 **Cause.** A relay calls an unknown token unauthorized unless another relay has reported a loss, and that one had not started yet.

@@ -1,5 +1,8 @@
 # A key that renumbered only unidentified rows was taken for a copy
 
+> This describes release 0.3.0. The mechanism and some of the classes and tests below were deleted in 0.4.0.
+> Relays now [prove which row is which](../row-identity.md), and `KeyOriginTest` and `KeyRenumberingTest` have the cases.
+
 **Found by** the fixer of [bug-key-change-row-identity](key-change-row-identity.md) (a model). A new key equalled the old one in every row that an office
 held, and exchanged two rows that had left it. When those returned, each got the other's local values. A retained row lost its children to another row.
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The README's known issues in capture, access and delivery. Each test fails once its issue is fixed. */
+/** The known issues in capture, access and delivery. Each test fails once its issue is fixed. */
 class KnownIssuesTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -1,6 +1,6 @@
 package dev.slicerelay.testkit;
 
-/** Marks the assertion of a test that shows one of the README's known issues. */
+/** Marks the assertion of a test that shows an entry of docs/known-issues.md. */
 public final class KnownIssue {
     /** Assertions of the correct behavior. */
     @FunctionalInterface
@@ -14,7 +14,7 @@ public final class KnownIssue {
      * Returns if {@code assertions} throws the expected {@link AssertionError}, and fails the test if it passes or throws anything else.
      * The test's set-up belongs before this call, so that its failure fails the test.
      *
-     * @param title the issue's title in the README
+     * @param title the issue's title on that page
      * @param expectedMessage a part of the error's message, in which one space stands for any whitespace
      */
     public static void expectFailure(String title, String expectedMessage, Assertions assertions) {
@@ -34,6 +34,6 @@ public final class KnownIssue {
                     "the test of the known issue \"" + title + "\" failed outside an assertion", e);
         }
         throw new AssertionError("the known issue \"" + title
-                + "\" did not occur; remove its entry from README.md and this call of expectFailure");
+                + "\" did not occur; remove its entry from docs/known-issues.md and this call of expectFailure");
     }
 }

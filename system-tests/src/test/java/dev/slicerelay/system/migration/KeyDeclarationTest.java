@@ -10,6 +10,7 @@ import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.RelayProcess;
+import dev.slicerelay.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,25 @@ class KeyDeclarationTest {
     private static String formatRewrite(String expression) {
         return "ALTER TABLE item ADD new_id int; ALTER TABLE item ALTER new_id TYPE bigint USING " + expression
                 + "; ALTER TABLE item DROP id; ALTER TABLE item RENAME new_id TO id; ALTER TABLE item ADD PRIMARY KEY (id)";
+    }
+
+    @Test
+    void relayThatWasBuiltAfterAnUpdateOfAKeyCarriesLocalValuesAlong() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        relay.stop();
+        office.stop();
+        fixture.commitSql("UPDATE item SET id = 7 WHERE id = 1");
+        cluster.startRelay();
+
+        cluster.waitForOffices(List.of(cluster.startOffice("1", office.getDatabase(), cluster.getRelayAddresses())));
+
+        List<String> savedValues = office.getDatabase().queryRows("SELECT value FROM _slicerelay_local_value");
+        List<String> values = office.getDatabase().queryRows("SELECT shelf FROM item WHERE id = 7 AND shelf NOTNULL");
+        assertThat(savedValues.size() + values.size()).isOne();
+        KnownIssue.expectFailure(
+                "Local values do not follow a key that changed before the relay was built",
+                "s1",
+                () -> assertThat(values).containsExactly("s1"));
     }
 
     private void awaitRequest() {

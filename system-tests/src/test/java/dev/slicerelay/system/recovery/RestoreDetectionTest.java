@@ -11,6 +11,7 @@ import dev.slicerelay.source.Source;
 import dev.slicerelay.system.OwnedSource;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,6 +165,20 @@ class RestoreDetectionTest {
                 .requireSuccess();
 
         assertThat(activateChanges()).contains("accept-history");
+    }
+
+    @Test
+    void restoreThatLeavesTheOfficesTableNeedsAcceptance() throws SQLException {
+        createDump("--format=custom", "--table=customer");
+        runClientProgram(owner, "pg_restore", "--clean", "--single-transaction", dumpFile.toString())
+                .requireSuccess();
+
+        String obstacle = activateChanges();
+
+        KnownIssue.expectFailure(
+                "A restore of some tables is delivered like a migration",
+                "to contain: \"accept-history\"",
+                () -> assertThat(obstacle).contains("accept-history"));
     }
 
     @Test
