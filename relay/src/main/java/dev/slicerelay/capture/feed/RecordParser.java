@@ -235,7 +235,7 @@ final class RecordParser {
     private String readField(byte[] text, int field) {
         int start = delimiters[field] + 1;
         int length = delimiters[field + 1] - start;
-        return text[start] == '"'
+        return length > 1 && text[start] == '"'
                 ? new String(text, start + 1, length - 2, UTF_8)
                         .replace("\"\"", "\"")
                         .replace("\\\\", "\\")

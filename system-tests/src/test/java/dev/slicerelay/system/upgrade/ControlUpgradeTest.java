@@ -8,9 +8,11 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.system.ClusterFixture;
+import dev.slicerelay.system.OptionalPrograms;
 import dev.slicerelay.system.upgrade.MixedFleet.Program;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.RelayProcess;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -151,6 +154,39 @@ class ControlUpgradeTest {
                 .contains(Token.readFile(office.getTokenFile()).fingerprint());
         assertThat(source.queryRows("SELECT office_id FROM slicerelay.office_pause WHERE paused"))
                 .containsExactly("2");
+    }
+
+    @Test
+    void relayReturnsItsLogToADumpOfThePreviousFormat(@TempDir Path directory) {
+        fleet.allowWarning(
+                "revoked|accept-history|Capture is blocked|Cannot read the credentials|" + FaultWarnings.LOST_DATABASE);
+        List.of("2", "3").forEach(id -> createToken(PREVIOUS, id));
+        String dumpFile = directory.resolve("source.dump").toString();
+        OptionalPrograms.runClientProgram(source, "pg_dump", "--format=custom", "--file=" + dumpFile)
+                .requireSuccess();
+        fleet.runInit(CURRENT, RULES).requireSuccess();
+        runCommand(CURRENT, "token", "revoke", "--office", "1");
+        RelayProcess relay = fleet.startRelay(CURRENT);
+        OfficeProcess paused = startOffice("2");
+        OfficeProcess active = startOffice("3");
+        runCommand(CURRENT, "wait", "--office", "2", "--office", "3");
+        runCommand(CURRENT, "pause", "--office", "2");
+        relay.stop();
+
+        // It reports that it cannot drop the schema, which has the tables of format 7.
+        OptionalPrograms.runClientProgram(source, "pg_restore", "--clean", "--if-exists", dumpFile);
+        relay.start();
+        await().atMost(ClusterFixture.TIMEOUT)
+                .untilAsserted(() -> assertThat(listTokenFields("office")).containsExactly("2", "3"));
+        runCommand(CURRENT, "accept-history");
+        source.execute("UPDATE customer SET name = 'format 6'");
+        awaitNames(active, "format 6");
+        fleet.runInit(CURRENT, RULES).requireSuccess();
+        source.execute("UPDATE customer SET name = 'format 7'");
+
+        awaitNames(active, "format 7");
+        awaitNames(paused, "first");
+        assertThat(listTokenFields("office")).containsExactly("2", "3");
     }
 
     private List<String> listTokenFields(String name) {

@@ -93,11 +93,14 @@ final class CascadeBatch {
                 cascades.size(),
                 ", ",
                 index -> "(" + index + ", "
-                        + SqlText.joinRange(columns.size(), ", ", position -> cascades.get(index)
-                                .formatOldAndNewValue(
-                                        columns.get(position),
-                                        target.path().rootColumns().get(position),
-                                        parameters))
+                        + SqlText.joinRange(
+                                columns.size(),
+                                ", ",
+                                position -> cascades.get(index)
+                                        .formatOldAndNewValue(
+                                                columns.get(position),
+                                                target.path().rootColumns().get(position),
+                                                parameters))
                         + ")");
         String names = SqlText.joinRange(
                 2 * columns.size() + 1, ", ", index -> "column" + (index + 1) + " AS " + INPUT + (index + 1));

@@ -23,16 +23,16 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -218,7 +218,8 @@ public final class KeyUpdater {
             }
         });
         if (error != null) {
-            LOG.debug("Updating the keys of table {} one by one", table.getLocal().name(), error);
+            LOG.debug(
+                    "Updating the keys of table {} one by one", table.getLocal().name(), error);
             return List.of();
         }
         writer.getCaseFoldedSearch().invalidateTable(table);
@@ -230,7 +231,9 @@ public final class KeyUpdater {
         Set<ByteBuffer> stored = new HashSet<>();
         writer.readStoredImages(
                 table,
-                keys.stream().map(key -> new Change(table.getIndex(), key, null)).toList(),
+                keys.stream()
+                        .map(key -> new Change(table.getIndex(), key, null))
+                        .toList(),
                 rows -> rows.stream()
                         .filter(row -> row.storedImage != null)
                         .forEach(row -> stored.add(ByteBuffer.wrap(row.key))));
