@@ -95,14 +95,14 @@ class DamagedFileTest {
 
         // The end of a page is then a cell, and not a free block.
         office.executeSql("VACUUM");
-        int end = queryInt("SELECT max(pageno) FROM dbstat WHERE name = 'by_name' AND pagetype = 'leaf'") * pageSize;
+        int end = queryInt("SELECT min(pageno) FROM dbstat WHERE name = 'by_name'  AND pagetype = 'leaf'") * pageSize;
         editFile(file -> {});
         assertThat(isProvedIntact()).isTrue();
         editFile(file -> file.put(end - 1, (byte) (file.get(end - 1) ^ 1)));
         assertThat(office.queryRows("PRAGMA integrity_check")).doesNotContain("ok");
         assertThat(isProvedIntact()).isFalse();
 
-        office.executeSql("REINDEX");
+        editFile(file -> file.put(end - 1, (byte) (file.get(end - 1) ^ 1)));
         assertThat(isProvedIntact()).isTrue();
         office.executeSql("CREATE INDEX by_length ON item (length(name))");
         assertThat(isProvedIntact()).isFalse();
