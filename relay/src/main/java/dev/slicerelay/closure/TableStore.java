@@ -91,11 +91,19 @@ public abstract class TableStore implements Slices, AutoCloseable {
      * earlier checkpoint is running, it returns that one. A failed checkpoint leaves the previous one valid.
      */
     public final CompletableFuture<Position> startCheckpoint() {
+        return startCheckpoint(false);
+    }
+
+    /**
+     * With {@code mayYield}, a batch that would have to copy many pages for the checkpoint cancels it instead, unless the previous one was
+     * not completed either. The result is then the position that was durable before.
+     */
+    public final CompletableFuture<Position> startCheckpoint(boolean mayYield) {
         requireBetweenBatches("startCheckpoint");
         if (checkpoint == null || checkpoint.isDone()) {
             ByteWriter output = new ByteWriter();
             writeState(output);
-            checkpoint = resources.startCheckpoint(output.toByteArray());
+            checkpoint = resources.startCheckpoint(output.toByteArray(), mayYield);
         }
         return checkpoint.copy();
     }

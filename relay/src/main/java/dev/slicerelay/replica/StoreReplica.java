@@ -282,7 +282,7 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
         checkpoint.join();
         Published<S> current = published;
         if (current != null && current.store().isBetweenBatches()) {
-            startCheckpoint(current);
+            startCheckpoint(current, /* mayYield= */ false);
             checkpoint.join();
         }
     }
@@ -349,11 +349,11 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
             checkpointListener.accept(getDurablePosition());
         }
         if (options.nanoClock().getAsLong() - nextCheckpointNanos >= 0 && checkpoint.isDone()) {
-            startCheckpoint(current);
+            startCheckpoint(current, /* mayYield= */ true);
         }
     }
 
-    private void startCheckpoint(Published<S> current) {
+    private void startCheckpoint(Published<S> current, boolean mayYield) {
         // A checkpoint finds out which files of a wiped directory are missing, and has the store rebuilt.
         if (current.ledger().getHead().equals(getDurablePosition())
                 && Files.exists(storeDirectory.resolve(Checkpointer.MANIFEST_FILE))) {
@@ -364,7 +364,7 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
         AtomicReference<Position> result = durablePosition;
         checkpoint = current.ledger()
                 .flushLog(getDurablePosition().horizon())
-                .thenAcceptBoth(current.store().startCheckpoint(), (_, position) -> {
+                .thenAcceptBoth(current.store().startCheckpoint(mayYield), (_, position) -> {
                     result.set(position);
                     checkpointWarnings = List.of();
                 })

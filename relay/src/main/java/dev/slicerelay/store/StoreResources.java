@@ -103,7 +103,7 @@ public final class StoreResources implements AutoCloseable {
             }
             position = new Position(state.readFixedLong(), state.readFixedLong(), state.readFixedLong());
             regions.readState(state);
-            checkpointer.restoreMemory(manifest, listMemories(), log.readState(state));
+            checkpointer.restoreMemory(position, manifest, listMemories(), log.readState(state));
             deleteUnneededFiles();
             return Optional.of(ownerState);
         } catch (IOException | UncheckedIOException | MalformedDataException e) {
@@ -130,7 +130,7 @@ public final class StoreResources implements AutoCloseable {
     }
 
     /** Starts a checkpoint of the committed state. No batch and no other checkpoint may be in progress. */
-    public CompletableFuture<Position> startCheckpoint(byte[] ownerState) {
+    public CompletableFuture<Position> startCheckpoint(byte[] ownerState, boolean mayYield) {
         workers.flushAllocators();
         packedHeap.freeRetiredBlocks();
         regions.getIndexes().values().forEach(KeyIndex::flushAllocator);
@@ -141,7 +141,7 @@ public final class StoreResources implements AutoCloseable {
                 .forEach(state::writeFixedLong);
         regions.writeState(state);
         Map<Path, Integer> logFiles = log.writeState(state, regions.getIndexes()::containsKey);
-        return checkpointer.startCheckpoint(position, state.toByteArray(), listMemories(), logFiles);
+        return checkpointer.startCheckpoint(position, state.toByteArray(), listMemories(), logFiles, mayYield);
     }
 
     private KeyIndex createIndex(Region region) {

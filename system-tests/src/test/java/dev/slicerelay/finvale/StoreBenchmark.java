@@ -1,5 +1,6 @@
 package dev.slicerelay.finvale;
 
+import java.util.concurrent.CompletableFuture;
 import dev.slicerelay.capture.TableSampler;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.RelaySize;
@@ -202,12 +203,16 @@ public final class StoreBenchmark {
                 nanos[nanos.length - 1] / 1e6);
     }
 
-    /** Makes each move, and then undoes it, until there have been {@code benchmark.moves}. */
+    /** Makes each move, and then undoes it, until there have been {@code benchmark.moves}. With {@code benchmark.yieldingCheckpoints} true or false, a checkpoint starts just before each later move. */
     private void measureMoves(SliceStore store, Ledger ledger) {
         List<Move> moves = dataset.getMoves();
+        CompletableFuture<Position> checkpoint = CompletableFuture.completedFuture(Position.NONE);
         for (int index = 0; index < Integer.getInteger("benchmark.moves", moves.size()); index++) {
             Move move = moves.get(index % moves.size());
             Position start = store.getPosition();
+            if (index > 0 && System.getProperty("benchmark.yieldingCheckpoints") != null) {
+                checkpoint = store.startCheckpoint(Boolean.getBoolean("benchmark.yieldingCheckpoints"));
+            }
             changes.createMove(move).forEach(write -> write.accept(store));
             measurePhase("move", () -> publishBatch(store, ledger));
             measurePhase("  maintenance", () -> commitBatch(store, ledger, List.of()));
@@ -219,6 +224,7 @@ public final class StoreBenchmark {
                     }
                 });
             }
+            checkpoint.join();
             commitBatch(store, ledger, changes.createReversal(move));
             ledger.awaitLog();
         }

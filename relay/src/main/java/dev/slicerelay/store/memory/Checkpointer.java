@@ -39,13 +39,17 @@ public final class Checkpointer implements AutoCloseable {
     public static final String PAGE_FILE = "pages";
     private static final int FORMAT_VERSION = 7;
 
+    /** A list's move changes most pages of the sets, and would copy gigabytes. */
+    private static final int MAX_COPY_COUNT_BEFORE_YIELD = 4096;
+
     private final Path directory;
     private final Consumer<MalformedDataException> damageListener;
     private @Nullable Thread thread;
     private @Nullable PageSnapshot snapshot;
     private volatile boolean isRunning;
 
-    // The checkpoint thread owns the next two fields while it runs.
+    // The checkpoint thread owns the next three fields while it runs.
+    private Position durablePosition = Position.NONE;
     private PageTable pageTable = PageTable.EMPTY;
     private Map<Path, Integer> syncedLogFiles = Map.of();
 
@@ -69,9 +73,10 @@ public final class Checkpointer implements AutoCloseable {
      * Saves the memory and {@code state} in the background. The previous checkpoint must have ended.
      *
      * @param logFiles the used size of each log file that {@code state} refers to
+     * @param mayYield whether a large batch may cancel it, in which case the result is the previous checkpoint's position
      */
     public CompletableFuture<Position> startCheckpoint(
-            Position position, byte[] state, List<PagedMemory> memories, Map<Path, Integer> logFiles) {
+            Position position, byte[] state, List<PagedMemory> memories, Map<Path, Integer> logFiles, boolean mayYield) {
         ByteWriter manifest = new ByteWriter();
         manifest.writeVarint(FORMAT_VERSION);
         manifest.writeBytes(state);
@@ -80,6 +85,10 @@ public final class Checkpointer implements AutoCloseable {
                 memories.stream().flatMap(memory -> memory.getArrays().stream()).toList();
         PageSnapshot pages =
                 new PageSnapshot(arrays, snapshot, Runtime.getRuntime().maxMemory() / 8, directory);
+        // Every second checkpoint completes, however large the batches are.
+        if (mayYield && (snapshot == null ? !durablePosition.equals(Position.NONE) : snapshot.isCommitted())) {
+            pages.allowYield(MAX_COPY_COUNT_BEFORE_YIELD);
+        }
         snapshot = pages;
         isRunning = true;
         neededLogFiles = Stream.concat(syncedLogFiles.keySet().stream(), logFiles.keySet().stream())
@@ -88,8 +97,12 @@ public final class Checkpointer implements AutoCloseable {
                 () -> {
                     try {
                         writeCheckpoint(manifest, pages, logFiles);
+                        durablePosition = position;
                         return position;
                     } catch (IOException e) {
+                        if (pages.hasYielded()) {
+                            return durablePosition;
+                        }
                         throw new UncheckedIOException(
                                 "cannot write a checkpoint in " + directory + ": " + e.getMessage(), e);
                     } finally {
@@ -164,12 +177,13 @@ public final class Checkpointer implements AutoCloseable {
     }
 
     /** Loads the memory from the part of the manifest after the state. */
-    public void restoreMemory(ByteReader manifest, List<PagedMemory> memories, Map<Path, Integer> logFiles) {
+    public void restoreMemory(Position position, ByteReader manifest, List<PagedMemory> memories, Map<Path, Integer> logFiles) {
         List<PagedArray> arrays = new ArrayList<>();
         memories.forEach(memory -> arrays.addAll(memory.readState(manifest)));
         pageTable = PageTable.readFrom(manifest, arrays);
         pageTable.loadPages(directory.resolve(PAGE_FILE));
         ParallelTasks.runTasks(memories.size(), index -> memories.get(index).finishRestore());
+        durablePosition = position;
         syncedLogFiles = logFiles;
         neededLogFiles = logFiles.keySet();
     }

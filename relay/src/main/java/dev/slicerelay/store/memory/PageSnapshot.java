@@ -58,9 +58,14 @@ final class PageSnapshot {
     /** The number of copies that were queued since the last {@link #compactCopies}. */
     private int newCopyCount;
 
+    /** As {@link #newCopyCount}, with the spilled ones. */
+    private int batchCopyCount;
+
     private int nextArray;
     private int nextPage;
-    private @Nullable String cancellationReason;
+    private int maxBatchCopyCount = Integer.MAX_VALUE;
+    private volatile boolean hasYielded;
+    private volatile @Nullable String cancellationReason;
     private volatile boolean isCommitted;
 
     /** Takes the pages that were modified since {@code previous}, and also its pages if its checkpoint did not commit. */
@@ -98,8 +103,33 @@ final class PageSnapshot {
         isCommitted = true;
     }
 
-    private synchronized void preservePage(int array, int page) {
+    boolean isCommitted() {
+        return isCommitted;
+    }
+
+    /** Lets one batch that changes more than {@code maxCopyCount} pending pages cancel this snapshot, instead of copying them all. */
+    synchronized void allowYield(int maxCopyCount) {
+        maxBatchCopyCount = maxCopyCount;
+    }
+
+    boolean hasYielded() {
+        return hasYielded;
+    }
+
+    private void preservePage(int array, int page) {
+        // The workers of a large batch would contend for the monitor.
+        if (cancellationReason == null) {
+            preservePendingPage(array, page);
+        }
+    }
+
+    private synchronized void preservePendingPage(int array, int page) {
         if (cancellationReason == null && page < pendingPages[array].length && pendingPages[array][page]) {
+            if (++batchCopyCount > maxBatchCopyCount) {
+                hasYielded = true;
+                cancel("the checkpoint has yielded to a large batch");
+                return;
+            }
             PageCopy copy = copyPage(array, page);
             if (getCopyBytes() + deltaBytes + PagedArray.PAGE_BYTES <= maxByteCount) {
                 copies.add(copy);
@@ -139,6 +169,7 @@ final class PageSnapshot {
             }
         }
         newCopyCount = 0;
+        batchCopyCount = 0;
     }
 
     private PageCopy copyPage(int array, int page) {

@@ -72,6 +72,25 @@ class PageSnapshotTest {
     }
 
     @Test
+    void yieldsOnlyToOneLargeBatchAndLosesNoPage() throws IOException {
+        PageSnapshot first = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT, directory);
+        first.allowYield(50);
+        for (int batch = 0; batch < 10; batch++) {
+            random.ints(50, 0, WORD_COUNT).forEach(this::writeWord);
+            first.compactCopies();
+        }
+        assertThat(first.hasYielded()).isFalse();
+        IntStream.range(0, WORD_COUNT / 10).forEach(this::writeWord);
+        assertThat(first.hasYielded()).isTrue();
+        assertThatThrownBy(() -> first.writePages(directory.resolve("pages"), PageTable.EMPTY))
+                .hasMessageContaining("yielded");
+
+        PageSnapshot second = new PageSnapshot(memory.getArrays(), first, MAX_BYTE_COUNT, directory);
+        assertThat(Arrays.mismatch(readWords(second.writePages(directory.resolve("pages"), PageTable.EMPTY)), words))
+                .isNegative();
+    }
+
+    @Test
     void spillsCopiesThatExceedItsMemory() throws IOException {
         long[] firstWords = words.clone();
         PageSnapshot snapshot = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT, directory);
