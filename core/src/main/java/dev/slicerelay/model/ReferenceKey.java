@@ -88,6 +88,17 @@ public final class ReferenceKey {
         return !foldings.isEmpty();
     }
 
+    /** Returns the child's column if {@link #encodeChild} is always the image of its unchanged long, and otherwise -1. */
+    public int findLongColumn() {
+        boolean isCopied = childIndexes.length == 1
+                && childFilter == null
+                && isCanonical(parentColumns[0])
+                && childColumns[0].kind().isLong()
+                && childColumns[0].kind() == parentColumns[0].kind()
+                && childColumns[0].scale() == parentColumns[0].scale();
+        return isCopied ? childIndexes[0] : -1;
+    }
+
     /** Returns the reference of a row with all columns of the child table, or null if it references nothing. */
     public byte @Nullable [] encodeChild(Row row) {
         return childFilter == null || childFilter.test(row) ? encodeColumns(row, childIndexes, childColumns) : null;

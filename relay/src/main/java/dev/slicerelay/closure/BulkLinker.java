@@ -3,6 +3,9 @@ package dev.slicerelay.closure;
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.slicerelay.model.RowWriter;
+import java.util.Arrays;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.store.memory.ParallelTasks;
@@ -37,8 +40,10 @@ final class BulkLinker {
             edge.reserveRows(range.toRow());
             listBuilders.add(() -> edge.listChildren(range.fromRow(), range.toRow()));
         }
-        for (long row = range.fromRow(); row < range.toRow(); row += ROWS_PER_TASK) {
-            tasks.add(new Task(table, edges, masks, (int) row, (int) Math.min(range.toRow(), row + ROWS_PER_TASK)));
+        // Tasks that start at whole pages can pack those at once.
+        for (int row = range.fromRow(); row < range.toRow(); row = tasks.getLast().toRow()) {
+            int lastRow = Math.min(range.toRow() - 1, row | (ROWS_PER_TASK - 1));
+            tasks.add(new Task(table, edges, masks, row, lastRow + 1));
         }
     }
 
@@ -63,45 +68,96 @@ final class BulkLinker {
     /** Returns whether a reference got {@link #MISSING_VALUE}. */
     private static boolean linkRows(Task task) {
         RowCursor cursor = task.table().createCursor();
-        List<ReferenceKey> encoders =
-                task.edges().stream().map(Edge::createEncoder).toList();
+        List<References> references = task.edges().stream()
+                .map(edge -> new References(edge, task.toRow() - task.fromRow()))
+                .toList();
         var evaluators = task.masks().stream().map(RuleMask::createEvaluator).toList();
-        List<List<byte @Nullable []>> keysByEdge = new ArrayList<>();
-        encoders.forEach(_ -> keysByEdge.add(new ArrayList<>()));
+        for (int row = task.fromRow(); row < task.toRow(); row++) {
+            Row columns = task.table().readColumns(row, cursor);
+            for (int index = 0; index < references.size(); index++) {
+                references.get(index).addRow(row - task.fromRow(), columns);
+            }
+            for (int index = 0; columns != null && index < evaluators.size(); index++) {
+                task.masks().get(index).setValue(row, evaluators.get(index).applyAsInt(columns));
+                task.masks().get(index).storeTimes(row, columns);
+            }
+        }
         boolean hasMissingValues = false;
-        for (int firstRow = task.fromRow(); firstRow < task.toRow(); ) {
-            int endRow = firstRow + Math.min(task.toRow() - firstRow, Prefetcher.GROUP_SIZE);
-            for (int row = firstRow; row < endRow; row++) {
-                Row columns = task.table().readColumns(row, cursor);
-                for (int index = 0; index < encoders.size(); index++) {
-                    keysByEdge.get(index).add(task.edges().get(index).encodeReference(encoders.get(index), columns));
-                }
-                for (int index = 0; columns != null && index < evaluators.size(); index++) {
-                    task.masks().get(index).setValue(row, evaluators.get(index).applyAsInt(columns));
-                    task.masks().get(index).storeTimes(row, columns);
-                }
-            }
-            for (int index = 0; index < encoders.size(); index++) {
-                hasMissingValues |= setValues(task.edges().get(index), firstRow, keysByEdge.get(index));
-                keysByEdge.get(index).clear();
-            }
-            firstRow = endRow;
+        for (References edgeReferences : references) {
+            hasMissingValues |= edgeReferences.storeValues(task.fromRow());
         }
         return hasMissingValues;
     }
 
-    private static boolean setValues(Edge edge, int firstRow, List<byte @Nullable []> keys) {
-        boolean hasMissingValues = false;
-        int[] values = edge.domain.index().findIds(keys);
-        for (int index = 0; index < values.length; index++) {
-            if (values[index] != NOT_FOUND) {
-                edge.setValue(firstRow + index, values[index]);
-            } else if (keys.get(index) != null) {
-                edge.setValue(firstRow + index, MISSING_VALUE);
-                hasMissingValues = true;
+    /** The keys that the rows of one task reference along one edge. A key of one long needs no image, unless the shortcut misses it. */
+    private static final class References {
+        private final Edge edge;
+        private final ReferenceKey encoder;
+        private final int longColumn;
+        private final int rowCount;
+        private final long[] longKeys;
+
+        /** The offsets of the rows that have a reference. */
+        private final IntArrayList offsets;
+
+        private final List<byte @Nullable []> keys = new ArrayList<>();
+
+        References(Edge edge, int rowCount) {
+            this.edge = edge;
+            this.rowCount = rowCount;
+            encoder = edge.createEncoder();
+            longColumn = encoder.findLongColumn();
+            longKeys = new long[longColumn < 0 ? 0 : rowCount];
+            Arrays.fill(longKeys, Long.MIN_VALUE);
+            offsets = new IntArrayList(rowCount);
+        }
+
+        void addRow(int offset, @Nullable Row columns) {
+            if (longColumn < 0) {
+                byte[] key = edge.encodeReference(encoder, columns);
+                if (key != null) {
+                    offsets.add(offset);
+                    keys.add(key);
+                }
+            } else if (columns != null && !columns.isNull(longColumn)) {
+                offsets.add(offset);
+                longKeys[offset] = columns.getLong(longColumn);
             }
         }
-        return hasMissingValues;
+
+        /** Returns whether a reference got {@link #MISSING_VALUE}. */
+        boolean storeValues(int firstRow) {
+            int[] values = findDenseValues();
+            boolean hasMissingValues = false;
+            for (int start = 0; start < keys.size(); start += Prefetcher.GROUP_SIZE) {
+                int[] found = edge.domain
+                        .index()
+                        .findIds(keys.subList(start, Math.min(keys.size(), start + Prefetcher.GROUP_SIZE)));
+                for (int index = 0; index < found.length; index++) {
+                    values[offsets.getInt(start + index)] = found[index] == NOT_FOUND ? MISSING_VALUE : found[index];
+                    hasMissingValues |= found[index] == NOT_FOUND;
+                }
+            }
+            edge.setValues(firstRow, values);
+            return hasMissingValues;
+        }
+
+        /** Leaves the other references in {@link #offsets} and {@link #keys}. */
+        private int[] findDenseValues() {
+            if (longColumn < 0) {
+                int[] values = new int[rowCount];
+                Arrays.fill(values, NOT_FOUND);
+                return values;
+            }
+            int[] values = edge.domain.index().findDenseIds(longKeys);
+            offsets.removeIf((int offset) -> values[offset] != NOT_FOUND);
+            RowWriter writer = new RowWriter(1);
+            offsets.forEach((int offset) -> {
+                writer.addLong(longKeys[offset]);
+                keys.add(writer.finishRow());
+            });
+            return values;
+        }
     }
 
     private static void addMissingValues(Task task) {

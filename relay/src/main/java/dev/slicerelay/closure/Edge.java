@@ -242,6 +242,24 @@ final class Edge extends GraphNode {
         values.setInt(child, value + 1);
     }
 
+    /** As {@link #setValue} for the children from {@code firstChild} on, which no other thread reads. Overwrites {@code valueIds}. */
+    void setValues(int firstChild, int[] valueIds) {
+        for (int offset = 0; offset < valueIds.length; offset++) {
+            valueIds[offset]++;
+        }
+        values.setInts(firstChild, valueIds);
+    }
+
+    /** Returns the value ids of the children in [fromRow, toRow). */
+    int[] copyValues(int fromRow, int toRow) {
+        int[] valueIds = new int[toRow - fromRow];
+        values.copyInts(fromRow, valueIds.length, valueIds);
+        for (int offset = 0; offset < valueIds.length; offset++) {
+            valueIds[offset]--;
+        }
+        return valueIds;
+    }
+
     /** Visits the value id and the set in {@code layer} of each child whose value id is in [fromValue, toValue). */
     void scanChildren(Layer layer, int fromValue, int toValue, MultisetLoader.ReferenceConsumer consumer) {
         int[] links = new int[Math.min(layer.getRowLimit(), SCANNED_ROW_COUNT)];
@@ -268,15 +286,10 @@ final class Edge extends GraphNode {
     void listChildren(int fromRow, int toRow) {
         if (hasChildLists) {
             children.reserveChildren(toRow);
-            int[] links = new int[Math.min(toRow - fromRow, SCANNED_ROW_COUNT)];
-            for (int endRow = toRow; endRow > fromRow; endRow -= links.length) {
-                int firstRow = Math.max(fromRow, endRow - links.length);
-                values.copyInts(firstRow, endRow - firstRow, links);
-                for (int child = endRow - 1; child >= firstRow; child--) {
-                    if (links[child - firstRow] != 0) {
-                        children.addChild(links[child - firstRow] - 1, child);
-                    }
-                }
+            for (int endRow = toRow; endRow > fromRow; ) {
+                int firstRow = Math.max(fromRow, (endRow - 1) & -SCANNED_ROW_COUNT);
+                children.addChildren(firstRow, copyValues(firstRow, endRow));
+                endRow = firstRow;
             }
         }
     }

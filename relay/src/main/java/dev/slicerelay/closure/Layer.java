@@ -366,13 +366,33 @@ final class Layer extends GraphNode implements AutoCloseable {
             return;
         }
         reserveRows();
-        resources.getWorkers().processRanges(toRow - fromRow, LOADED_ROWS_PER_TASK, (worker, first, end) -> {
-            SetChanges group = new SetChanges(
-                    IntStream.range(fromRow + first, fromRow + end).toArray());
-            for (int start = 0; start < end - first; start += Prefetcher.GROUP_SIZE) {
-                updateSets(group, null, start, Math.min(end - first, start + Prefetcher.GROUP_SIZE), worker);
+        // Tasks that start at whole pages can pack those at once.
+        int alignedRow = fromRow & -LOADED_ROWS_PER_TASK;
+        resources.getWorkers().processRanges(toRow - alignedRow, LOADED_ROWS_PER_TASK, (worker, first, end) -> {
+            int firstRow = Math.max(fromRow, alignedRow + first);
+            if (seeds.isEmpty()
+                    && inputs.size() == 1
+                    && inputs.getFirst() instanceof Flow.ToChildren flow
+                    && flow.mask().isConstant) {
+                inheritSets(flow, firstRow, alignedRow + end, worker);
+                return;
+            }
+            SetChanges group = new SetChanges(IntStream.range(firstRow, alignedRow + end).toArray());
+            for (int start = 0; start < group.rows().length; start += Prefetcher.GROUP_SIZE) {
+                updateSets(group, null, start, Math.min(group.rows().length, start + Prefetcher.GROUP_SIZE), worker);
             }
         });
+    }
+
+    /** Gives each newly covered row in [fromRow, toRow) the set of its parent. An absent row has no parent. */
+    private void inheritSets(Flow.ToChildren flow, int fromRow, int toRow, Worker worker) {
+        int[] newSets = flow.edge().copyValues(fromRow, toRow);
+        worker.prefetcher().mapIds(newSets, values -> flow.source().followSets(flow.edge().domain.followOwners(values)));
+        for (int index = 0; index < newSets.length; index++) {
+            newSets[index] = Math.max(OfficeSets.EMPTY, newSets[index]);
+        }
+        setsByRow.setInts(fromRow, newSets);
+        sets.replaceReferences(new int[newSets.length], newSets, 0, newSets.length);
     }
 
     private void loadRow(int row) {

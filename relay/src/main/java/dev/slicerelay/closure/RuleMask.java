@@ -29,7 +29,7 @@ final class RuleMask extends GraphNode {
     private final PackedArray values;
 
     private final Scalar hasMarkers;
-    private final boolean isConstant;
+    final boolean isConstant;
     /** One for each of the filter's comparisons with the clock. */
     private final TimeIndex[] timeIndexes;
 

@@ -251,6 +251,33 @@ public final class PackedArray {
         heap.bytes.setInt(PackedHeap.toOffset(getBlock(descriptor)) / Integer.BYTES + element, value);
     }
 
+    /**
+     * As {@link #setInt} for each of {@code values}. It packs a whole page of zeros at once, which no other thread may be
+     * reading.
+     */
+    public void setInts(int fromIndex, int[] values) {
+        int count = values.length;
+        PageEncoder encoder = new PageEncoder();
+        int[] pageValues = new int[PAGE_LENGTH];
+        for (int start = 0; start < count; ) {
+            int page = (fromIndex + start) >> PAGE_SHIFT;
+            int length = Math.min(count - start, PAGE_LENGTH - ((fromIndex + start) & (PAGE_LENGTH - 1)));
+            if (length == PAGE_LENGTH && isZeroPage(page)) {
+                System.arraycopy(values, start, pageValues, 0, PAGE_LENGTH);
+                storePage(page, pageValues, encoder.chooseEncoding(pageValues));
+            } else {
+                for (int index = start; index < start + length; index++) {
+                    setInt(fromIndex + index, values[index]);
+                }
+            }
+            start += length;
+        }
+    }
+
+    private boolean isZeroPage(int page) {
+        return getDescriptor(page) == 0 && directory.getLong(2L * page + 1) == 0;
+    }
+
     /** Returns false if the packed page has no code for {@code value}. A concurrent reader of another element sees its bits unchanged. */
     private boolean trySetCode(int page, long descriptor, int element, int value) {
         int width = getWidth(descriptor);
@@ -314,7 +341,7 @@ public final class PackedArray {
     /** Returns an index from which on all elements are 0. */
     public int findLength() {
         int pageCount = countReservedPages();
-        while (pageCount > 0 && getDescriptor(pageCount - 1) == 0 && directory.getLong(2L * pageCount - 1) == 0) {
+        while (pageCount > 0 && isZeroPage(pageCount - 1)) {
             pageCount--;
         }
         return (int) Math.min(Integer.MAX_VALUE, (long) pageCount << PAGE_SHIFT);

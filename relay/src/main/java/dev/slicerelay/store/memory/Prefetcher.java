@@ -1,5 +1,7 @@
 package dev.slicerelay.store.memory;
 
+import java.util.function.UnaryOperator;
+
 /**
  * Follows a chain of arrays for a group of ids, one array at a time. The loads of one step are independent, so the processor
  * overlaps their cache misses, and the code that then handles each id finds its data cached. Java has no prefetch
@@ -19,6 +21,28 @@ public final class Prefetcher {
         idCount = end - start;
         System.arraycopy(firstIds, start, ids, 0, idCount);
         return this;
+    }
+
+    /** Replaces each of {@code firstIds} by the end of its {@code chain}, which runs once for a run of equal ids. */
+    public void mapIds(int[] firstIds, UnaryOperator<Prefetcher> chain) {
+        int[] runEnds = new int[GROUP_SIZE];
+        for (int start = 0; start < firstIds.length; ) {
+            idCount = 0;
+            for (int end = start; end < firstIds.length && idCount < GROUP_SIZE; ) {
+                int id = firstIds[end];
+                while (end < firstIds.length && firstIds[end] == id) {
+                    end++;
+                }
+                runEnds[idCount] = end;
+                ids[idCount++] = id;
+            }
+            Prefetcher ends = chain.apply(this);
+            for (int run = 0; run < idCount; run++) {
+                for (; start < runEnds[run]; start++) {
+                    firstIds[start] = ends.ids[run];
+                }
+            }
+        }
     }
 
     /** Ends the chain, and copies its ids to the start of {@code target}. */

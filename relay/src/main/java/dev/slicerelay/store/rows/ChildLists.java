@@ -1,5 +1,6 @@
 package dev.slicerelay.store.rows;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.PagedMemory;
@@ -24,6 +25,11 @@ public final class ChildLists {
     private final PackedArray nextLinks;
     private final PackedArray backLinks;
     private final IntPredicate useMarker = this::hasChildren;
+
+    /** While {@link #addChildren} runs, it replaces the elements of {@link #nextLinks} from {@link #firstBufferedChild} on. */
+    private int[] bufferedLinks = {};
+
+    private int firstBufferedChild;
 
     public ChildLists(PagedMemory memory) {
         firstLinks = memory.createPackedArray();
@@ -58,6 +64,22 @@ public final class ChildLists {
             setBackLink(child, 0);
             setNextBackLink(child, child + 1);
         }
+    }
+
+    /** As {@link #addChild} in descending order, for the children from {@code firstChild} on. A negative value skips its child. */
+    public void addChildren(int firstChild, int[] values) {
+        int count = values.length;
+        int[] links = new int[count];
+        nextLinks.copyInts(firstChild, count, links);
+        firstBufferedChild = firstChild;
+        bufferedLinks = links;
+        for (int offset = count - 1; offset >= 0; offset--) {
+            if (values[offset] >= 0) {
+                addChild(values[offset], firstChild + offset);
+            }
+        }
+        bufferedLinks = IntArrays.EMPTY_ARRAY;
+        nextLinks.setInts(firstChild, links);
     }
 
     /** Removes {@code child}, which must be in the list of {@code value}. */
@@ -97,11 +119,19 @@ public final class ChildLists {
     }
 
     private int getNextLink(int child) {
-        return decodeLink(child, nextLinks.getInt(child));
+        return decodeLink(child, isBuffered(child) ? bufferedLinks[child - firstBufferedChild] : nextLinks.getInt(child));
     }
 
     private void setNextLink(int child, int link) {
-        nextLinks.setInt(child, encodeLink(child, link));
+        if (isBuffered(child)) {
+            bufferedLinks[child - firstBufferedChild] = encodeLink(child, link);
+        } else {
+            nextLinks.setInt(child, encodeLink(child, link));
+        }
+    }
+
+    private boolean isBuffered(int child) {
+        return Integer.compareUnsigned(child - firstBufferedChild, bufferedLinks.length) < 0;
     }
 
     private int getBackLink(int anchor) {

@@ -89,6 +89,11 @@ public final class KeyIndex {
         return keyMap.findIds(keys, this::prefetchImages);
     }
 
+    /** A shortcut of {@link #findIds} for keys of one long. A key that it does not find may still have an id. It never finds the least long. */
+    public int[] findDenseIds(long[] keys) {
+        return keyMap.findIdsInRange(keys);
+    }
+
     public boolean readsRecordsForLookups() {
         return keyMap.readsRecordsForLookups();
     }

@@ -152,6 +152,16 @@ final class KeyMap {
         return ids;
     }
 
+    /** Returns the id of each of {@code integers} that the range has, and {@link KeyIndex#NOT_FOUND} for the others. */
+    int[] findIdsInRange(long[] integers) {
+        int[] ids = new int[integers.length];
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = findOffset(toInteger(integers[index]));
+        }
+        new Prefetcher().mapIds(ids, offsets -> offsets.followLinks(idsByOffset));
+        return ids;
+    }
+
     private void findHashedIds(
             List<byte @Nullable []> keys, long[] integers, int[] ids, Consumer<int[]> recordPrefetcher) {
         int[] indexes = new int[ids.length];
