@@ -3,15 +3,15 @@ package dev.slicerelay.closure;
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import dev.slicerelay.model.RowWriter;
-import java.util.Arrays;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.RowCursor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,9 @@ final class BulkLinker {
             listBuilders.add(() -> edge.listChildren(range.fromRow(), range.toRow()));
         }
         // Tasks that start at whole pages can pack those at once.
-        for (int row = range.fromRow(); row < range.toRow(); row = tasks.getLast().toRow()) {
+        for (int row = range.fromRow();
+                row < range.toRow();
+                row = tasks.getLast().toRow()) {
             int lastRow = Math.min(range.toRow() - 1, row | (ROWS_PER_TASK - 1));
             tasks.add(new Task(table, edges, masks, row, lastRow + 1));
         }

@@ -264,6 +264,7 @@ final class Edge extends GraphNode {
     void scanChildren(Layer layer, int fromValue, int toValue, MultisetLoader.ReferenceConsumer consumer) {
         int[] links = new int[Math.min(layer.getRowLimit(), SCANNED_ROW_COUNT)];
         int[] sets = new int[links.length];
+        Prefetcher prefetcher = new Prefetcher();
         for (long firstRow = 0; firstRow < layer.getRowLimit(); firstRow += links.length) {
             int rowCount = (int) Math.min(links.length, layer.getRowLimit() - firstRow);
             values.copyInts((int) firstRow, rowCount, links);
@@ -276,8 +277,8 @@ final class Edge extends GraphNode {
                 // The sign bits replace an unpredictable branch.
                 matchCount += (~(value - fromValue) & (value - toValue)) >>> 31;
             }
-            for (int index = 0; index < matchCount; index++) {
-                consumer.accept(links[index], sets[index]);
+            for (int start = 0; start < matchCount; start += Prefetcher.GROUP_SIZE) {
+                consumer.accept(links, sets, start, Math.min(matchCount, start + Prefetcher.GROUP_SIZE), prefetcher);
             }
         }
     }

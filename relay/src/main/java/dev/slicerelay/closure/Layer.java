@@ -377,7 +377,8 @@ final class Layer extends GraphNode implements AutoCloseable {
                 inheritSets(flow, firstRow, alignedRow + end, worker);
                 return;
             }
-            SetChanges group = new SetChanges(IntStream.range(firstRow, alignedRow + end).toArray());
+            SetChanges group =
+                    new SetChanges(IntStream.range(firstRow, alignedRow + end).toArray());
             for (int start = 0; start < group.rows().length; start += Prefetcher.GROUP_SIZE) {
                 updateSets(group, null, start, Math.min(group.rows().length, start + Prefetcher.GROUP_SIZE), worker);
             }
@@ -387,7 +388,10 @@ final class Layer extends GraphNode implements AutoCloseable {
     /** Gives each newly covered row in [fromRow, toRow) the set of its parent. An absent row has no parent. */
     private void inheritSets(Flow.ToChildren flow, int fromRow, int toRow, Worker worker) {
         int[] newSets = flow.edge().copyValues(fromRow, toRow);
-        worker.prefetcher().mapIds(newSets, values -> flow.source().followSets(flow.edge().domain.followOwners(values)));
+        worker.prefetcher()
+                .mapIds(
+                        newSets,
+                        values -> flow.source().followSets(flow.edge().domain.followOwners(values)));
         for (int index = 0; index < newSets.length; index++) {
             newSets[index] = Math.max(OfficeSets.EMPTY, newSets[index]);
         }

@@ -3,6 +3,7 @@ package dev.slicerelay.closure;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.WorkerPool;
 import java.util.List;
 
@@ -10,9 +11,10 @@ import java.util.List;
 final class MultisetLoader {
     private static final int VALUES_PER_TASK = 1 << 10;
 
+    /** Takes the elements in [start, end), which are at most {@link Prefetcher#GROUP_SIZE}. */
     @FunctionalInterface
     interface ReferenceConsumer {
-        void accept(int value, int childSet);
+        void accept(int[] values, int[] childSets, int start, int end, Prefetcher prefetcher);
     }
 
     private MultisetLoader() {}
@@ -43,8 +45,12 @@ final class MultisetLoader {
             PagedArray offsets = temporary.createArray();
             PagedArray sortedSets = temporary.createArray();
             offsets.reserveBytes((long) valueLimit * Long.BYTES);
-            visitReferences(
-                    childSets.flows, valueLimit, (value, _) -> offsets.setLong(value, offsets.getLong(value) + 1));
+            visitReferences(childSets.flows, valueLimit, (values, _, start, end, prefetcher) -> {
+                followOffsets(prefetcher.startAt(values, start, end), offsets);
+                for (int item = start; item < end; item++) {
+                    offsets.setLong(values[item], offsets.getLong(values[item]) + 1);
+                }
+            });
             long offset = 0;
             for (int value = 0; value < valueLimit; value++) {
                 long count = offsets.getLong(value);
@@ -52,10 +58,13 @@ final class MultisetLoader {
                 offset += count;
             }
             sortedSets.reserveBytes(offset * Integer.BYTES);
-            visitReferences(childSets.flows, valueLimit, (value, set) -> {
-                long index = offsets.getLong(value);
-                sortedSets.setInt(index, set);
-                offsets.setLong(value, index + 1);
+            visitReferences(childSets.flows, valueLimit, (values, sets, start, end, prefetcher) -> {
+                followOffsets(prefetcher.startAt(values, start, end), offsets).followValues(sortedSets);
+                for (int item = start; item < end; item++) {
+                    long index = offsets.getLong(values[item]);
+                    sortedSets.setInt(index, sets[item]);
+                    offsets.setLong(values[item], index + 1);
+                }
             });
             childSets.heap.prepareWrites(valueLimit);
             workers.processRanges(valueLimit, VALUES_PER_TASK, (worker, fromValue, toValue) -> {
@@ -69,6 +78,11 @@ final class MultisetLoader {
                 }
             });
         }
+    }
+
+    /** Continues a chain of values to the low halves of their offsets. */
+    private static Prefetcher followOffsets(Prefetcher values, PagedArray offsets) {
+        return values.followRecords(offsets, 0, Long.BYTES / Integer.BYTES, 0);
     }
 
     /** Each task scans all references, which is cheap, and passes on those to its own range of values. */

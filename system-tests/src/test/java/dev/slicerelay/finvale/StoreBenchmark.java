@@ -1,6 +1,5 @@
 package dev.slicerelay.finvale;
 
-import java.util.concurrent.CompletableFuture;
 import dev.slicerelay.capture.TableSampler;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.RelaySize;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 /**
  * Measures a relay's store and first loads with {@link GeneratedRows}. Arguments: a directory, the row count, the {@link
  * GeneratedRows.Shape}, and the number of changes. It builds the store unless the directory exists. The properties {@code
- * benchmark.loads}, {@code benchmark.liveBatches} and {@code benchmark.moves} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
+ * benchmark.loads}, {@code benchmark.liveBatches}, {@code benchmark.batchSize} and {@code benchmark.moves} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
  *
  * <p>The ledger's clock advances as at the peak rate, so the window and the checkpoints span as many changes as in a relay.
  */
@@ -117,6 +117,7 @@ public final class StoreBenchmark {
                 measureChanges(store, ledger, changeCount);
                 measureFirstLoads(ledger);
             }
+            measureLiveBatches(store, ledger);
             measureMoves(store, ledger);
         }
     }
@@ -187,20 +188,30 @@ public final class StoreBenchmark {
                 printSizes(store);
             }
         }
+    }
+
+    private void measureLiveBatches(SliceStore store, Ledger ledger) {
+        int batchSize = Integer.getInteger("benchmark.batchSize", PEAK_RATE / 100);
         long[] nanos = new long[Integer.getInteger("benchmark.liveBatches", 3000)];
         for (int index = 0; index < nanos.length; index++) {
-            List<Consumer<SliceStore>> batch = changes.createBatch(PEAK_RATE / 100);
+            List<Consumer<SliceStore>> batch = changes.createBatch(batchSize);
             long startNanos = System.nanoTime();
             commitBatch(store, ledger, batch);
             nanos[index] = System.nanoTime() - startNanos;
         }
+        if (nanos.length == 0) {
+            return;
+        }
+        long secondHalfNanos =
+                Arrays.stream(nanos, nanos.length / 2, nanos.length).sum();
         Arrays.sort(nanos);
         System.out.printf(
                 Locale.ROOT,
-                "live batch: median %.2f ms, p99 %.2f ms, slowest %.2f ms%n",
+                "live batch: median %.2f ms, p99 %.2f ms, slowest %.2f ms; second half %,.0f changes/s%n",
                 nanos[nanos.length / 2] / 1e6,
                 nanos[nanos.length * 99 / 100] / 1e6,
-                nanos[nanos.length - 1] / 1e6);
+                nanos[nanos.length - 1] / 1e6,
+                1e9 * batchSize * Math.ceilDiv(nanos.length, 2) / secondHalfNanos);
     }
 
     /** Makes each move, and then undoes it, until there have been {@code benchmark.moves}. With {@code benchmark.yieldingCheckpoints} true or false, a checkpoint starts just before each later move. */

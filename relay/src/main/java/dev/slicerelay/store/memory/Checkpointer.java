@@ -76,7 +76,11 @@ public final class Checkpointer implements AutoCloseable {
      * @param mayYield whether a large batch may cancel it, in which case the result is the previous checkpoint's position
      */
     public CompletableFuture<Position> startCheckpoint(
-            Position position, byte[] state, List<PagedMemory> memories, Map<Path, Integer> logFiles, boolean mayYield) {
+            Position position,
+            byte[] state,
+            List<PagedMemory> memories,
+            Map<Path, Integer> logFiles,
+            boolean mayYield) {
         ByteWriter manifest = new ByteWriter();
         manifest.writeVarint(FORMAT_VERSION);
         manifest.writeBytes(state);
@@ -177,7 +181,8 @@ public final class Checkpointer implements AutoCloseable {
     }
 
     /** Loads the memory from the part of the manifest after the state. */
-    public void restoreMemory(Position position, ByteReader manifest, List<PagedMemory> memories, Map<Path, Integer> logFiles) {
+    public void restoreMemory(
+            Position position, ByteReader manifest, List<PagedMemory> memories, Map<Path, Integer> logFiles) {
         List<PagedArray> arrays = new ArrayList<>();
         memories.forEach(memory -> arrays.addAll(memory.readState(manifest)));
         pageTable = PageTable.readFrom(manifest, arrays);

@@ -1,10 +1,10 @@
 package dev.slicerelay.store.rows;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Prefetcher;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
@@ -119,7 +119,8 @@ public final class ChildLists {
     }
 
     private int getNextLink(int child) {
-        return decodeLink(child, isBuffered(child) ? bufferedLinks[child - firstBufferedChild] : nextLinks.getInt(child));
+        return decodeLink(
+                child, isBuffered(child) ? bufferedLinks[child - firstBufferedChild] : nextLinks.getInt(child));
     }
 
     private void setNextLink(int child, int link) {
