@@ -29,10 +29,13 @@ and the relay's proof replaces only 620 lines.
 **Batches.** The office first updated keys one by one, with about ten statements and a savepoint each. Updates whose new keys are free now share one
 statement per table. One delivery that updates every key of a table with a local column and a local child, in a test office on a shared machine:
 
-| | One by one, one run | 500 at a time, one run |
+| | One by one, one run | 500 at a time, three runs |
 |---|---|---|
-| SQLite, 300,000 rows | 59 s | 17 s |
-| PostgreSQL, 30,000 rows | 115 s | 3.0 s |
+| SQLite, 300,000 rows | 59 s | 17, 36 and 41 s |
+| PostgreSQL, 30,000 rows | 115 s | 3.0, 5.5 and 6.7 s |
+
+The runs did not alternate, and the machine was busier during the two slower ones. In SQLite, a profile still has about 70% of the time in
+`KeyUpdater`, much of it in building each row's `KeyCascade` and the statements' text.
 
 A shift of all keys by 1 frees one key at a time, and a table with two paths to the key would be updated twice in one statement. Both still go one by one.
 
