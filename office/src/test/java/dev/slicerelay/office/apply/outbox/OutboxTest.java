@@ -93,8 +93,7 @@ class OutboxTest extends OutboxTestBase {
     void sendsOnlyThePrefixOfAnOversizedWrite() throws SQLException {
         deliverChanges();
         int limit = OfficeWrite.MAX_OPERATIONS_BYTES;
-        try (Connection connection = DriverManager.getConnection(
-                        (engine == Engine.SQLITE ? "jdbc:sqlite:" : "") + office.getTarget());
+        try (Connection connection = openConnection();
                 PreparedStatement insert =
                         connection.prepareStatement("INSERT INTO slicerelay_outbox (operations) VALUES (?)")) {
             for (String text : List.of("ü".repeat(limit / 2), "ü".repeat(limit / 2) + "x", "x".repeat(3 * limit))) {
@@ -123,7 +122,7 @@ class OutboxTest extends OutboxTestBase {
     void listsAWriteThatCommitsAfterALaterOne() throws SQLException {
         assumeTrue(engine == Engine.POSTGRES, "SQLite has one writer");
         deliverChanges();
-        try (Connection slow = DriverManager.getConnection(office.getTarget());
+        try (Connection slow = openConnection();
                 Statement statement = slow.createStatement();
                 OutboxReader reader = office.getDatabase().openOutbox()) {
             slow.setAutoCommit(false);

@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.outbox;
 
+import java.sql.Connection;
+import java.sql.DriverManager;
+import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;
@@ -66,6 +69,10 @@ abstract class OutboxTestBase extends OfficeTestBase {
         Position from = office.getDatabase().getReport().position();
         Position to = new Position(epoch, from.horizon() + 1, ++sourceMicros);
         office.getDatabase().applyDelivery(schema, from, () -> to, office.encodeChanges(changes), expectedRowCount);
+    }
+
+    Connection openConnection() throws SQLException {
+        return DriverManager.getConnection((engine == Engine.SQLITE ? "jdbc:sqlite:" : "") + office.getTarget());
     }
 
     void insertWrite(String writeId, String operations) throws SQLException {
