@@ -20,7 +20,8 @@ class WriteStreamsTest {
     private final List<String> calls = new ArrayList<>();
     private final List<CompletableFuture<Void>> callResults = new ArrayList<>();
     private final WriteStreams streams = new WriteStreams(_ -> signers, (officeId, device, writes, _) -> {
-        calls.add(officeId + "/" + device + " " + writes.stream().map(OfficeWrite::writeId).toList());
+        calls.add(officeId + "/" + device + " "
+                + writes.stream().map(OfficeWrite::writeId).toList());
         callResults.add(new CompletableFuture<>());
         return callResults.getLast();
     });
@@ -94,6 +95,7 @@ class WriteStreamsTest {
 
     private CompletableFuture<WriteResult> submitBatch(Signer signer, long streamId, long batchIndex, String writeId) {
         List<OfficeWrite> writes = List.of(new OfficeWrite(writeId, 1, Position.NONE, 0, "[]"));
-        return streams.submitBatch("7", new WriteSigner("7", signer.secretHash()).signBatch(streamId, batchIndex, writes, 0));
+        return streams.submitBatch(
+                "7", new WriteSigner("7", signer.secretHash()).signBatch(streamId, batchIndex, writes, 0));
     }
 }

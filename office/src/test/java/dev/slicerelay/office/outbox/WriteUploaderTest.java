@@ -45,7 +45,9 @@ class WriteUploaderTest {
         pollAfter(1);
         pollAfter(2000);
 
-        assertThat(batches).extracting(WriteUploaderTest::describeBatch).containsExactly("1/0 [2]", "1/1 [3]", "1/2 [1]");
+        assertThat(batches)
+                .extracting(WriteUploaderTest::describeBatch)
+                .containsExactly("1/0 [2]", "1/1 [3]", "1/2 [1]");
     }
 
     @Test
@@ -103,7 +105,8 @@ class WriteUploaderTest {
 
     @Test
     void boundsABacklogWithoutReceipts() {
-        LongStream.range(0, 20_000).forEach(nonce -> addWrite(nonce, nonce % 1000 == 0 ? OfficeWrite.MAX_OPERATIONS_BYTES : 300));
+        LongStream.range(0, 20_000)
+                .forEach(nonce -> addWrite(nonce, nonce % 1000 == 0 ? OfficeWrite.MAX_OPERATIONS_BYTES : 300));
         List<Long> sent = new ArrayList<>();
         for (int step = 0; step < 200; step++) {
             pollAfter(10);
@@ -116,7 +119,10 @@ class WriteUploaderTest {
                 answerBatch().writes().forEach(write -> sent.add(write.nonce()));
             }
         }
-        assertThat(sent).isEqualTo(LongStream.range(0, WriteUploader.MAX_SENT_COUNT).boxed().toList());
+        assertThat(sent)
+                .isEqualTo(LongStream.range(0, WriteUploader.MAX_SENT_COUNT)
+                        .boxed()
+                        .toList());
     }
 
     @Test
@@ -134,8 +140,11 @@ class WriteUploaderTest {
                 totalBytes += batch.computeWeight();
                 batch.writes().forEach(write -> pending.remove(write.nonce()));
             }
-            long queuedBytes = batches.stream().mapToLong(WriteBatch::computeWeight).sum() - carriedBytes;
-            assertThat(queuedBytes / bytesPerMilli).as("queueing delay in milliseconds").isLessThan(1500);
+            long queuedBytes =
+                    batches.stream().mapToLong(WriteBatch::computeWeight).sum() - carriedBytes;
+            assertThat(queuedBytes / bytesPerMilli)
+                    .as("queueing delay in milliseconds")
+                    .isLessThan(1500);
         }
         assertThat(totalBytes).isGreaterThan(nowMillis * bytesPerMilli * 9 / 10);
     }

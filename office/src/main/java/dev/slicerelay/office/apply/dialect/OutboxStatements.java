@@ -11,6 +11,15 @@ import java.util.Map;
 
 /** The SQL of the outbox and of its views that differs between databases. The caller provides the transaction. */
 public interface OutboxStatements {
+    List<String> TABLE_NAMES =
+            List.of("slicerelay_outbox_entry", "slicerelay_outbox_operation", "slicerelay_outbox_schema");
+
+    /** The expressions of a JSON value, and of its type if the value does not show that. */
+    record Member(String value, String type) {
+        /** The member in a row of {@link OutboxStatements#formatMembers}. */
+        public static final Member CURRENT = new Member("m.value", "m.type");
+    }
+
     /** Returns the resource {@code outbox/name}, with each {@code {placeholder}} replaced. */
     static String loadTemplate(String name, Map<String, String> placeholders) {
         String sql = SqlText.loadResource("outbox/" + name)
@@ -18,6 +27,7 @@ public interface OutboxStatements {
                         "{is_settled}",
                         "(e.receipt_number IS NOT NULL OR e.lost_micros IS NOT NULL AND e.lost_micros = (SELECT created_micros FROM _slicerelay_state))")
                 .replace("{has_receipt}", "EXISTS (SELECT 1 FROM _slicerelay_outbox_receipt r WHERE r.nonce = e.nonce)")
+                .replace("{max_bytes}", Integer.toString(OfficeWrite.MAX_OPERATIONS_BYTES))
                 .replace("{max_id_length}", Integer.toString(OfficeWrite.MAX_ID_LENGTH));
         for (Map.Entry<String, String> placeholder : placeholders.entrySet()) {
             sql = sql.replace("{" + placeholder.getKey() + "}", placeholder.getValue());
@@ -66,11 +76,18 @@ public interface OutboxStatements {
     /** Returns the {@code FROM} item {@code m}, with a {@code key} for each member of the object {@code section} in the operation {@code o}. */
     String formatMembers(String section);
 
-    /** Returns the untyped value of the member {@code m}. A reference yields the value that it names, or NULL if that is not known yet. */
-    String formatMemberValue();
+    /**
+     * Returns the member {@code name} of the object {@code section} in the operation {@code o}. Both are expressions.
+     *
+     * @param isPlainName whether the name has only ASCII letters, digits and underscores
+     */
+    Member formatMember(String section, String name, boolean isPlainName);
 
-    /** Returns {@code WRITE_ID:INDEX:COLUMN} if the member {@code m} is a reference, and else NULL. */
-    String formatReference();
+    /** Returns the untyped value of {@code member}. A reference yields the value that it names, or NULL if that is not known yet. */
+    String formatMemberValue(Member member);
+
+    /** Returns {@code WRITE_ID:INDEX:COLUMN} if {@code member} is a reference, and else NULL. */
+    String formatReference(Member member);
 
     /** Converts an untyped value to the form in which {@code local} stores it. It never fails. */
     String formatConversion(Column column, LocalColumn local, String value);

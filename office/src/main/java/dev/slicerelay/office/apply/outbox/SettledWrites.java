@@ -33,6 +33,7 @@ public final class SettledWrites {
 
     /** Also deletes old writes, at twice the rate at which it settles new ones. Returns whether it has written anything. */
     public boolean settleWrites() throws SQLException {
+        session.executeUpdate("DELETE FROM slicerelay_outbox_operation WHERE sequence IN (" + UNSETTLED_RECEIPTS + ")");
         int settledCount = session.executeUpdate(SETTLE_WRITES);
         if (settledCount > 0) {
             session.executeUpdate(
@@ -72,6 +73,11 @@ public final class SettledWrites {
                             + " AND settled_source_id = (SELECT source_id FROM _slicerelay_state)",
                     epoch,
                     lastHorizon);
+        }
+        if (lostCount > 0) {
+            session.executeUpdate(
+                    "INSERT INTO slicerelay_outbox_operation SELECT * FROM _slicerelay_outbox_parsed"
+                            + " WHERE sequence IN (SELECT sequence FROM slicerelay_outbox_entry WHERE lost_micros IS NOT NULL) ON CONFLICT DO NOTHING");
         }
         return lostCount;
     }

@@ -14,7 +14,12 @@ import java.util.Map;
 
 /** The outbox of a PostgreSQL office. */
 final class PostgresOutboxStatements implements OutboxStatements {
-    private static final String IS_REFERENCE = "jsonb_typeof(m.value -> 'from') = 'number'";
+    /** By type, texts that are valid input. A cast is ten times faster than a function that catches errors. */
+    private static final Map<String, String> SAFE_PATTERNS = Map.of(
+            "smallint", "^-?[0-9]{1,4}$",
+            "integer", "^-?[0-9]{1,9}$",
+            "bigint", "^-?[0-9]{1,18}$",
+            "numeric", "^-?[0-9]{1,99}([.][0-9]{1,99})?$");
 
     private final SqlSession session;
     private final MaintainedViews views;
@@ -34,12 +39,12 @@ final class PostgresOutboxStatements implements OutboxStatements {
 
     @Override
     public boolean createTables() throws SQLException {
-        return runScriptsIfMissing(List.of("slicerelay_outbox_entry", "slicerelay_outbox_schema"), "tables");
+        return runScriptsIfMissing(TABLE_NAMES, "tables");
     }
 
     @Override
     public void createFixedViews() throws SQLException {
-        runScriptsIfMissing(List.of("slicerelay_outbox", "_slicerelay_outbox_operation"), "views", "postgres/objects");
+        runScriptsIfMissing(List.of("slicerelay_outbox", "_slicerelay_outbox_parsed"), "views", "postgres/objects");
     }
 
     /** Even DDL that changes nothing would wait for applications' transactions. */
@@ -49,12 +54,20 @@ final class PostgresOutboxStatements implements OutboxStatements {
             return false;
         }
         Map<String, String> placeholders = Map.of(
-                "sequence", "BIGINT GENERATED ALWAYS AS IDENTITY PRIMARY KEY",
-                "random_id", "gen_random_uuid()::text",
-                "now", "now()",
-                "extra_columns", "is_array BOOLEAN NOT NULL, ",
-                "create_view", "CREATE OR REPLACE VIEW",
-                "namespace", SqlText.quoteName(getStateName("").namespace()));
+                "sequence",
+                "BIGINT GENERATED ALWAYS AS IDENTITY PRIMARY KEY",
+                "random_id",
+                "gen_random_uuid()::text",
+                "now",
+                "now()",
+                "json",
+                "JSONB",
+                "key_order",
+                "",
+                "create_view",
+                "CREATE OR REPLACE VIEW",
+                "namespace",
+                SqlText.quoteName(getStateName("").namespace()));
         for (String resource : resources) {
             PostgresSchemaStatements.runInStateNamespace(
                     session, () -> session.executeStatements(OutboxStatements.loadTemplate(resource, placeholders)));
@@ -115,15 +128,26 @@ final class PostgresOutboxStatements implements OutboxStatements {
     }
 
     @Override
-    public String formatMemberValue() {
-        return "CASE WHEN " + IS_REFERENCE + " THEN "
-                + OutboxStatements.loadTemplate("postgres/reference", Map.of()).strip() + " ELSE m.value #>> '{}' END";
+    public Member formatMember(String section, String name, boolean isPlainName) {
+        return new Member("(o.operation -> " + section + " -> " + name + ")", "NULL");
     }
 
     @Override
-    public String formatReference() {
-        return "CASE WHEN " + IS_REFERENCE + " THEN coalesce(m.value ->> 'write_id', o.write_id)"
-                + " || ':' || (m.value ->> 'from') || ':' || (m.value ->> 'column') END";
+    public String formatMemberValue(Member member) {
+        String value = member.value();
+        return "CASE WHEN " + formatIsReference(member) + " THEN _slicerelay_outbox_resolve(o.nonce, " + value
+                + ") ELSE " + value + " #>> '{}' END";
+    }
+
+    @Override
+    public String formatReference(Member member) {
+        String value = member.value();
+        return "CASE WHEN " + formatIsReference(member) + " THEN concat_ws(':', coalesce(" + value
+                + " ->> 'write_id', o.write_id), " + value + " ->> 'from', " + value + " ->> 'column') END";
+    }
+
+    private static String formatIsReference(Member member) {
+        return "(jsonb_typeof(" + member.value() + " -> 'from') = 'number')";
     }
 
     @Override
@@ -131,7 +155,10 @@ final class PostgresOutboxStatements implements OutboxStatements {
         if (column.kind() == ValueKind.BYTES) {
             return formatParsing("E'\\\\x' || ltrim(" + value + ", E'\\\\x')", local.castType());
         }
-        String parsed = formatParsing(value, local.castType());
+        // A JSON array of scalars differs from an array's text only in its brackets.
+        String parsed = formatParsing(
+                local.castType().endsWith("[]") ? "regexp_replace(" + value + ", '^[[](.*)]$', E'{\\\\1}')" : value,
+                local.castType());
         if (local.castType().equals("numeric") && local.type().contains(",")) {
             return "round(" + parsed + ", " + local.type().replaceAll(".*,|\\)", "") + ")";
         }
@@ -139,7 +166,15 @@ final class PostgresOutboxStatements implements OutboxStatements {
     }
 
     private static String formatParsing(String text, String type) {
-        return "_slicerelay_parse(" + text + ", NULL::" + type + ")";
+        String parsed = "_slicerelay_parse(" + text + ", NULL::" + type + ")";
+        String cast = "(" + text + ")::" + type;
+        if (type.equals("text") || type.equals("character varying")) {
+            return cast;
+        }
+        return SAFE_PATTERNS.containsKey(type)
+                ? "CASE WHEN (" + text + ") !~ '" + SAFE_PATTERNS.get(type) + "' THEN " + parsed + " ELSE " + cast
+                        + " END"
+                : parsed;
     }
 
     @Override

@@ -9,18 +9,31 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.core.DB;
 
 /** The outbox of a SQLite office. Its stored SQL must suit SQLite 3.25, because applications parse and run it. */
 final class SqliteOutboxStatements implements OutboxStatements {
     private static final String VIEW_MARK = " AS /* maintained by slicerelay */ ";
-    private static final String IS_REFERENCE =
-            "CASE m.type WHEN 'object' THEN json_type(m.value, '$.from') = 'integer' AND json_extract(m.value, '$.from') BETWEEN 0 AND 999999 END";
+    /** {@code SQLITE_LIMIT_PARSER_DEPTH}. */
+    private static final int PARSER_DEPTH_LIMIT_ID = 12;
+
+    /** SQLite before 3.46 has a stack of 100, and earlier grammars need a few more entries. */
+    private static final int MAX_PARSER_DEPTH = 90;
+
     private static final Map<String, String> PLACEHOLDERS = Map.of(
-            "sequence", "INTEGER PRIMARY KEY",
-            "random_id", "lower(hex(randomblob(16)))",
-            "now", "strftime('%Y-%m-%dT%H:%M:%f000Z', 'now')",
-            "extra_columns", "",
-            "create_view", "CREATE VIEW IF NOT EXISTS");
+            "sequence",
+            "INTEGER PRIMARY KEY",
+            "random_id",
+            "lower(hex(randomblob(16)))",
+            "now",
+            "strftime('%Y-%m-%dT%H:%M:%f000Z', 'now')",
+            "json",
+            "TEXT",
+            "key_order",
+            " WITHOUT ROWID",
+            "create_view",
+            "CREATE VIEW IF NOT EXISTS");
 
     private final SqlSession session;
 
@@ -35,8 +48,9 @@ final class SqliteOutboxStatements implements OutboxStatements {
 
     @Override
     public boolean createTables() throws SQLException {
-        boolean isMissing = !session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = 'slicerelay_outbox_schema'")
-                || !session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = 'slicerelay_outbox_entry'");
+        boolean isMissing =
+                session.queryLong("SELECT count(*) FROM sqlite_schema WHERE name IN (?, ?, ?)", TABLE_NAMES.toArray())
+                        < TABLE_NAMES.size();
         if (isMissing) {
             session.executeStatements(OutboxStatements.loadTemplate("tables", PLACEHOLDERS));
         }
@@ -62,9 +76,20 @@ final class SqliteOutboxStatements implements OutboxStatements {
         String sql = "CREATE VIEW " + view.toSql() + " (" + SqlText.quoteNames(columnNames) + ")" + VIEW_MARK + query;
         if (!session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = ? AND sql = ?", view.name(), sql)) {
             session.executeSql("DROP VIEW IF EXISTS " + view.toSql());
-            session.executeSql(sql);
+            executeWithOldParserLimit(sql);
             // SQLite checks a view only when it is used, and an invalid one would make every ALTER TABLE fail.
             session.executeSql("SELECT 1 FROM " + view.toSql() + " LIMIT 0");
+        }
+    }
+
+    /** One statement that an application's SQLite cannot parse would keep it from opening the database. */
+    private void executeWithOldParserLimit(String sql) throws SQLException {
+        DB database = ((SQLiteConnection) session.getConnection()).getDatabase();
+        int previousLimit = database.limit(PARSER_DEPTH_LIMIT_ID, MAX_PARSER_DEPTH);
+        try {
+            session.executeSql(sql);
+        } finally {
+            database.limit(PARSER_DEPTH_LIMIT_ID, previousLimit);
         }
     }
 
@@ -113,15 +138,36 @@ final class SqliteOutboxStatements implements OutboxStatements {
     }
 
     @Override
-    public String formatMemberValue() {
-        return "CASE WHEN " + IS_REFERENCE + " THEN "
-                + OutboxStatements.loadTemplate("sqlite/reference", Map.of()).strip() + " ELSE m.value END";
+    public Member formatMember(String section, String name, boolean isPlainName) {
+        // A path matches an escaped name only from SQLite 3.45 on.
+        String template = isPlainName
+                ? "(o.operation, '$.' || " + section + " || '.' || " + name + ")"
+                : " FROM " + formatMembers(section) + " WHERE m.key = " + name + ")";
+        return isPlainName
+                ? new Member("json_extract" + template, "json_type" + template)
+                : new Member("(SELECT m.value" + template, "(SELECT m.type" + template);
     }
 
     @Override
-    public String formatReference() {
-        return "CASE WHEN " + IS_REFERENCE + " THEN coalesce(json_extract(m.value, '$.write_id'), o.write_id)"
-                + " || ':' || json_extract(m.value, '$.from') || ':' || json_extract(m.value, '$.column') END";
+    public String formatMemberValue(Member member) {
+        String value = member.value();
+        String reference = OutboxStatements.loadTemplate("sqlite/reference", Map.of("member", value));
+        return "CASE WHEN " + formatIsReference(member) + " THEN " + reference.strip() + " ELSE " + value + " END";
+    }
+
+    @Override
+    public String formatReference(Member member) {
+        String value = member.value();
+        return "CASE WHEN " + formatIsReference(member) + " THEN coalesce(json_extract(" + value
+                + ", '$.write_id'), o.write_id) || ':'" + " || json_extract(" + value
+                + ", '$.from') || ':' || coalesce(json_extract(" + value + ", '$.column'), '') END";
+    }
+
+    /** Any other index would be an error in a path. */
+    private static String formatIsReference(Member member) {
+        return "CASE " + member.type() + " WHEN 'object' THEN json_type(" + member.value()
+                + ", '$.from') IS 'integer' AND json_extract(" + member.value()
+                + ", '$.from') BETWEEN 0 AND 999999 ELSE 0 END";
     }
 
     @Override

@@ -99,6 +99,21 @@ class MergedViewTest extends OutboxTestBase {
                 .isEqualTo(office.queryRows(query + "_merged"));
     }
 
+    /** SQLite refuses a view that the parser of an older version could not read. */
+    @Test
+    void createsTheMostDeeplyNestedView() throws SQLException {
+        String columns = "é#1 bytea key; branch timestamp with time zone key; ü numeric key; price decimal; data bytea";
+        schema = createSchema("item: " + columns);
+        deliverChanges();
+        insertWrite(
+                "a",
+                "[{'insert': 'item', 'values': {'é': '41', 'branch': '2024-02-29 12:00:00Z', 'ü': 1, 'price': 2}}]");
+        schema = createSchema("article: " + columns.replace('é', 'è'));
+        deliverChanges();
+
+        assertThat(office.queryRows("SELECT ü, price FROM article_merged")).containsExactly("1|2");
+    }
+
     @Test
     void staysReadableBesideMalformedWrites() throws SQLException {
         deliverChanges("+customer|1|Ann|100", "+stock|A|42|10|0.10");

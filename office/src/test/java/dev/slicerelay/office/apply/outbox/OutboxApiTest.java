@@ -19,7 +19,10 @@ class OutboxApiTest extends OutboxTestBase {
         deliverChanges("+customer|1|Ann|100");
         Write write = new Write("a");
         String note = "\"'\\\n\uD83D\uDE00";
-        Write.Reference saleId = write.insertRow("sale").setValue("customer_id", 1).setValue("note", note).getReference("id");
+        Write.Reference saleId = write.insertRow("sale")
+                .setValue("customer_id", 1)
+                .setValue("note", note)
+                .getReference("id");
         try (Connection connection = openConnection()) {
             Outbox outbox = new Outbox(connection);
             connection.setAutoCommit(false);
@@ -52,7 +55,9 @@ class OutboxApiTest extends OutboxTestBase {
                 .addAmount("price", new BigDecimal("1E+2"))
                 .expectValue("note", null);
         write.deleteRow("t").setKey("id", new Write.Reference("a", 3, "id"));
-        write.callFunction("f").setValue("data", new byte[] {0, -1}).setValue("list", Arrays.asList(true, null, 1.5, 2L));
+        write.callFunction("f")
+                .setValue("data", new byte[] {0, -1})
+                .setValue("list", Arrays.asList(true, null, 1.5, 2L));
 
         assertThat(write.formatOperations().replace('"', '\''))
                 .isEqualTo("[{'insert':'t','values':{}},"

@@ -11,7 +11,6 @@ import dev.slicerelay.office.apply.OutboxReader;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;

@@ -1,8 +1,5 @@
 package dev.slicerelay.office.apply.outbox;
 
-import java.sql.Connection;
-import java.sql.DriverManager;
-import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;
@@ -10,7 +7,10 @@ import dev.slicerelay.model.ReceiptTable.WritableTable;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.jdbc.OfficeTestBase;
+import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

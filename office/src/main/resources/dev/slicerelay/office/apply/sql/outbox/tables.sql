@@ -20,12 +20,26 @@ CREATE TABLE IF NOT EXISTS slicerelay_outbox_entry (
     settled_micros BIGINT,
     -- The time of the office's position when it learned that the source may have lost the write.
     lost_micros BIGINT,
-    {extra_columns}operations TEXT NOT NULL
+    operations TEXT NOT NULL
 );
 
 CREATE INDEX IF NOT EXISTS _slicerelay_outbox_unsettled ON slicerelay_outbox_entry (sequence) WHERE receipt_number IS NULL;
 
 CREATE INDEX IF NOT EXISTS _slicerelay_outbox_lost ON slicerelay_outbox_entry (lost_micros) WHERE lost_micros IS NOT NULL;
+
+-- The inserts, updates and deletes of the unsettled writes, so that a merged view need not parse whole writes.
+CREATE TABLE IF NOT EXISTS slicerelay_outbox_operation (
+    sequence BIGINT NOT NULL,
+    operation_index INTEGER NOT NULL,
+    table_name TEXT NOT NULL,
+    kind TEXT NOT NULL,
+    write_id TEXT NOT NULL,
+    nonce BIGINT NOT NULL,
+    names_id BIGINT NOT NULL,
+    lost_micros BIGINT,
+    operation {json} NOT NULL,
+    PRIMARY KEY (sequence, operation_index)
+){key_order};
 
 -- The present schema, and the earlier ones whose names an unsettled write may use.
 CREATE TABLE IF NOT EXISTS slicerelay_outbox_schema (

@@ -1,12 +1,17 @@
 -- The views and triggers use no syntax that is newer than SQLite 3.25, because every connection must parse them.
-CREATE VIEW IF NOT EXISTS _slicerelay_outbox_operation AS
-SELECT sequence, write_id, names_id, operation_index, operation,
-    CASE 'text' WHEN json_type(operation, '$.insert') THEN 'insert' WHEN json_type(operation, '$.update') THEN 'update'
-        WHEN json_type(operation, '$.delete') THEN 'delete' END AS kind,
-    coalesce(json_extract(operation, '$.insert'), json_extract(operation, '$.update'), json_extract(operation, '$.delete')) AS table_name
-FROM (SELECT p.sequence, p.write_id, p.names_id, o.key AS operation_index, CASE o.type WHEN 'object' THEN o.value END AS operation
-    FROM _slicerelay_outbox_pending p
-    CROSS JOIN json_each(CASE WHEN NOT json_valid(p.operations) THEN '[]' WHEN json_type(p.operations) = 'array' THEN p.operations ELSE '[]' END) o);
+CREATE VIEW IF NOT EXISTS _slicerelay_outbox_parsed AS
+SELECT e.sequence, o.key AS operation_index, target.value AS table_name, target.key AS kind,
+    e.write_id, e.nonce, e.names_id, e.lost_micros, o.value AS operation
+FROM slicerelay_outbox_entry e
+CROSS JOIN json_each(CASE WHEN length(e.operations) <= {max_bytes} AND json_valid(e.operations) THEN e.operations END) o
+CROSS JOIN json_each(CASE WHEN o.type = 'object' AND typeof(o.key) = 'integer' THEN o.value END) target
+WHERE target.key IN ('insert', 'update', 'delete') AND target.type = 'text';
+
+-- A malformed operation may name several tables.
+CREATE TRIGGER IF NOT EXISTS _slicerelay_outbox_parse AFTER INSERT ON slicerelay_outbox_entry
+BEGIN
+    INSERT INTO slicerelay_outbox_operation SELECT * FROM _slicerelay_outbox_parsed WHERE sequence = NEW.sequence GROUP BY operation_index;
+END;
 
 CREATE TRIGGER IF NOT EXISTS _slicerelay_outbox_insert INSTEAD OF INSERT ON slicerelay_outbox
 BEGIN
