@@ -13,5 +13,6 @@ if errorlevel 1 (
 set "PROFILE=command"
 if "%~1"=="office" set "PROFILE=office"
 if "%~1"=="relay" set "PROFILE=relay"
+if "%~1"=="edge" set "PROFILE=relay"
 "%JAVA%" "@%INSTALLATION%\conf\common.options" "@%INSTALLATION%\conf\%PROFILE%.options" "-Dslicerelay.launcher=%~f0" %SLICERELAY_JAVA_OPTS% -jar "%INSTALLATION%\lib\slicerelay-cli.jar" %*
 exit /b %errorlevel%

@@ -1,6 +1,5 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -42,9 +42,12 @@ final class AcceptHistoryCommand extends SourceCommand {
             description = "With --dry-run, compare only this office. Repeatable.")
     private List<String> officeIds = new ArrayList<>();
 
+    @Mixin
+    private DeviceOption deviceOption;
+
     @Override
     int runCommand(Source source) throws SQLException {
-        if (dryRun ? newInstallation : !officeIds.isEmpty()) {
+        if (dryRun ? newInstallation : !officeIds.isEmpty() || deviceOption.isSet()) {
             throw new ConfigurationException("--office needs --dry-run, and --new-installation excludes it");
         }
         return dryRun ? listLostRows(source) : acceptHistory(source);
@@ -53,7 +56,7 @@ final class AcceptHistoryCommand extends SourceCommand {
     private int listLostRows(Source source) throws SQLException {
         LostRowReport report;
         try (Progress _ = startProgress("Comparing the offices with the source")) {
-            report = LostRowReport.readReport(source, OfficeIds.resolveIds(source, officeIds));
+            report = LostRowReport.readReport(source, deviceOption.resolveDevices(source, officeIds));
         }
         printResult(report, report.formatText());
         return report.hasComparedOffices() ? ExitCode.OK : ExitCode.SOFTWARE;

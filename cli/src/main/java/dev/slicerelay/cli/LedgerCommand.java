@@ -1,19 +1,26 @@
 package dev.slicerelay.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
-import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeLedger;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.capture.Installation;
-import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -27,6 +34,9 @@ final class LedgerCommand extends SourceCommand {
     @Option(names = "--office", required = true, paramLabel = "ID", description = "The office, connected or not.")
     private String officeId;
 
+    @Mixin
+    private DeviceOption deviceOption;
+
     @Option(
             names = "--table",
             paramLabel = "TABLE",
@@ -35,29 +45,47 @@ final class LedgerCommand extends SourceCommand {
 
     @Override
     int runCommand(Source source) throws SQLException, IOException {
-        String resolvedId = OfficeIds.resolveId(source, officeId);
+        List<DeviceId> devices = deviceOption.resolveDevices(source, officeId);
         FleetStatus fleet = FleetStatus.read(source);
         if (tableName == null) {
-            printCounts(source, fleet, resolvedId);
+            printCounts(source, fleet, devices);
         } else {
             Schema schema = Installation.readDefinitions(source).active().getOfficeSchema();
             printKeys(
                     source,
                     fleet,
-                    resolvedId,
+                    devices,
                     schema.getTable(schema.resolveTable(tableName)).getDisplayName());
         }
         return ExitCode.OK;
     }
 
-    private void printCounts(Source source, FleetStatus fleet, String resolvedId) throws SQLException, IOException {
-        Position position = fleet.getPosition(resolvedId);
-        OfficeLedger ledger;
+    /** The ledger of an office with several devices: that of the first, and then each. */
+    private record DeviceLedgers(@JsonUnwrapped OfficeLedger first, List<OfficeLedger> devices) {}
+
+    private void printCounts(Source source, FleetStatus fleet, List<DeviceId> devices)
+            throws SQLException, IOException {
+        List<OfficeLedger> ledgers = new ArrayList<>();
+        StringJoiner text = new StringJoiner("\n");
         try (Progress _ = startProgress("Counting rows")) {
             RelayCommands commands = new RelayCommands(source, fleet);
-            ledger = OfficeLedger.read(
-                    source, fleet, resolvedId, commands.countLedgerRows(resolvedId, position), commands.listTables());
+            for (DeviceId device : devices) {
+                String key = device.formatKey();
+                ledgers.add(OfficeLedger.read(
+                        source,
+                        fleet,
+                        device,
+                        commands.countLedgerRows(key, fleet.getPosition(key)),
+                        commands.listTables()));
+                text.add(formatLedger(device, ledgers.getLast()));
+            }
         }
+        printResult(
+                ledgers.size() == 1 ? ledgers.getFirst() : new DeviceLedgers(ledgers.getFirst(), ledgers),
+                text.toString());
+    }
+
+    private static String formatLedger(DeviceId device, OfficeLedger ledger) {
         TextTable table = new TextTable("TABLE", "ROWS", "PARKED", "HELD", "RETAINED");
         ledger.tables()
                 .forEach(counts -> table.addRow(
@@ -66,26 +94,33 @@ final class LedgerCommand extends SourceCommand {
                         counts.parkedCount(),
                         counts.heldCount(),
                         counts.retainedCount()));
-        printResult(
-                ledger,
-                "Office " + Formats.escapeControls(resolvedId) + " holds "
-                        + Formats.formatCount(ledger.rowCount(), "row") + " at horizon " + ledger.horizon() + ".\n\n"
-                        + table);
+        return "Office " + Formats.escapeControls(device.toString()) + " holds "
+                + Formats.formatCount(ledger.rowCount(), "row") + " at horizon " + ledger.horizon() + ".\n\n" + table;
     }
 
-    private void printKeys(Source source, FleetStatus fleet, String resolvedId, String table)
+    private void printKeys(Source source, FleetStatus fleet, List<DeviceId> devices, String table)
             throws SQLException, IOException {
         if (isJson()) {
             JsonArrayWriter array = new JsonArrayWriter(getOutput());
-            OfficeLedger.scanKeys(source, fleet, resolvedId, table, key -> array.writeElement(KeyText.formatKey(key)));
+            scanKeys(source, fleet, devices, table, array::writeElement);
             array.writeEnd();
         } else {
-            OfficeLedger.scanKeys(
-                    source,
-                    fleet,
-                    resolvedId,
-                    table,
-                    key -> getOutput().print(Formats.escapeControls(KeyText.formatKey(key)) + "\n"));
+            scanKeys(source, fleet, devices, table, key -> getOutput().print(Formats.escapeControls(key) + "\n"));
+        }
+    }
+
+    /** Passes each key that any of {@code devices} holds to {@code consumer}, once. */
+    private static void scanKeys(
+            Source source, FleetStatus fleet, List<DeviceId> devices, String table, Consumer<String> consumer)
+            throws SQLException, IOException {
+        Set<String> listedKeys = new HashSet<>();
+        for (DeviceId device : devices) {
+            OfficeLedger.scanKeys(source, fleet, device, table, values -> {
+                String key = KeyText.formatKey(values);
+                if (devices.size() == 1 || listedKeys.add(key)) {
+                    consumer.accept(key);
+                }
+            });
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -27,13 +28,13 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
     record OfficeRows(String office, List<LostRow> rows, List<String> tables, List<LostColumn> columns, String error) {}
 
     /** Compares {@code officeIds} with the source or, if it is empty, every office that is in contact with a relay. */
-    static LostRowReport readReport(Source source, List<String> officeIds) throws SQLException {
+    static LostRowReport readReport(Source source, List<DeviceId> officeIds) throws SQLException {
         FleetStatus fleet = FleetStatus.read(source);
         RelayCommands relays = new RelayCommands(source, fleet);
-        List<String> selectedIds = officeIds.isEmpty()
+        List<DeviceId> selectedIds = officeIds.isEmpty()
                 ? fleet.offices().stream()
                         .filter(OfficeStatus::hasRecentContact)
-                        .map(OfficeStatus::office)
+                        .map(OfficeStatus::toDeviceId)
                         .toList()
                 : officeIds;
         return new LostRowReport(
@@ -42,17 +43,18 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
                         .toList(),
                 fleet.offices().stream()
                         .filter(office -> officeIds.isEmpty() && office.state() != OfficeStatus.State.REVOKED)
-                        .map(OfficeStatus::office)
+                        .map(OfficeStatus::toDeviceId)
                         .filter(id -> !selectedIds.contains(id))
+                        .map(DeviceId::toString)
                         .toList());
     }
 
-    private static OfficeRows readOffice(RelayCommands relays, String officeId) {
+    private static OfficeRows readOffice(RelayCommands relays, DeviceId device) {
         try {
             List<LostRow> rows = new ArrayList<>();
             List<String> tables = new ArrayList<>();
             List<LostColumn> columns = new ArrayList<>();
-            for (RelayOperations.Difference lost : relays.findLostRows(officeId)) {
+            for (RelayOperations.Difference lost : relays.findLostRows(device.formatKey())) {
                 switch (lost.kind()) {
                     case EXTRA_TABLE -> tables.add(lost.table());
                     case EXTRA_COLUMN ->
@@ -64,9 +66,9 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
             rows.sort(Comparator.comparing(LostRow::table)
                     .thenComparingInt(row -> row.key().length())
                     .thenComparing(LostRow::key));
-            return new OfficeRows(officeId, rows, tables, columns, "");
+            return new OfficeRows(device.toString(), rows, tables, columns, "");
         } catch (IOException e) {
-            return new OfficeRows(officeId, List.of(), List.of(), List.of(), String.valueOf(e.getMessage()));
+            return new OfficeRows(device.toString(), List.of(), List.of(), List.of(), String.valueOf(e.getMessage()));
         }
     }
 

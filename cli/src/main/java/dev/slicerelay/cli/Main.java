@@ -53,6 +53,7 @@ public final class Main {
                 RulesCommand.class,
                 TokenCommand.class,
                 RelayCommand.class,
+                EdgeCommand.class,
                 OfficeCommand.class,
                 StatusCommand.class,
                 WaitCommand.class,

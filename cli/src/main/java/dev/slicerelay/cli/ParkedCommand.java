@@ -1,16 +1,20 @@
 package dev.slicerelay.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeExceptions;
 import dev.slicerelay.admin.OfficeExceptions.ReportedList;
-import dev.slicerelay.admin.OfficeIds;
+import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -42,20 +47,33 @@ final class ParkedCommand {
         @Option(names = "--office", paramLabel = "ID", description = "One office. Default: all offices.")
         private @Nullable String officeId;
 
+        @Mixin
+        private DeviceOption deviceOption;
+
         private record ListedEntry(
-                String office, String table, String key, ExceptionEntry.State state, String reason, String blocker) {}
+                String office,
+
+                @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+                String device,
+
+                String table,
+                String key,
+                ExceptionEntry.State state,
+                String reason,
+                String blocker) {}
 
         @Override
         int runCommand(Source source) throws SQLException {
             Installation.requireInstalled(source);
-            String resolvedId = officeId == null ? null : OfficeIds.resolveId(source, officeId);
+            List<DeviceId> devices = deviceOption.resolveDevices(source, officeId);
             if (isJson()) {
                 JsonArrayWriter array = new JsonArrayWriter(getOutput());
                 var _ = scanEntries(
                         source,
-                        resolvedId,
+                        devices,
                         (office, entry) -> array.writeElement(new ListedEntry(
-                                office,
+                                office.officeId(),
+                                office.findName(),
                                 entry.table(),
                                 KeyText.formatKey(entry.key()),
                                 entry.state(),
@@ -63,13 +81,25 @@ final class ParkedCommand {
                                 entry.blocker())));
                 array.writeEnd();
             } else {
-                printTable(source, resolvedId);
+                printTable(source, devices);
             }
             return ExitCode.OK;
         }
 
-        /** Returns whether each list is current, and names those that are not. */
+        /** Scans {@code devices}, or all if that is empty. Returns whether each list is current, and names those that are not. */
         private boolean scanEntries(
+                Source source, List<DeviceId> devices, BiConsumer<DeviceId, ExceptionEntry> consumer)
+                throws SQLException {
+            boolean isCurrent = true;
+            for (String key :
+                    devices.isEmpty() ? Collections.<String>singletonList(null) : DeviceOption.formatKeys(devices)) {
+                isCurrent &=
+                        scanLists(source, key, (listed, entry) -> consumer.accept(DeviceId.parseKey(listed), entry));
+            }
+            return isCurrent;
+        }
+
+        private boolean scanLists(
                 Source source, @Nullable String resolvedId, BiConsumer<String, ExceptionEntry> consumer)
                 throws SQLException {
             Map<String, ReportedList> reportedLists = OfficeExceptions.readReportedLists(source, resolvedId);
@@ -82,7 +112,8 @@ final class ParkedCommand {
                 if (!reported.getValue().matchesStoredList(listedCount)) {
                     isCurrent = false;
                     getErrorOutput()
-                            .println("The list of office " + reported.getKey() + " is outdated: it has "
+                            .println("The list of office " + DeviceId.parseKey(reported.getKey())
+                                    + " is outdated: it has "
                                     + Formats.formatCount(listedCount, "row") + ", and the office reports "
                                     + Formats.formatNumber(reported.getValue().entryCount()) + ".");
                 }
@@ -90,13 +121,13 @@ final class ParkedCommand {
             return isCurrent;
         }
 
-        private void printTable(Source source, @Nullable String resolvedId) throws SQLException {
+        private void printTable(Source source, List<DeviceId> devices) throws SQLException {
             TextTable table = new TextTable("OFFICE", "TABLE", "KEY", "STATE", "REASON");
             AtomicLong entryCount = new AtomicLong();
-            boolean isCurrent = scanEntries(source, resolvedId, (office, entry) -> {
+            boolean isCurrent = scanEntries(source, devices, (office, entry) -> {
                 if (entryCount.incrementAndGet() <= MAX_TEXT_ENTRY_COUNT) {
                     table.addRow(
-                            office,
+                            office.toString(),
                             entry.table(),
                             KeyText.formatKey(entry.key()),
                             entry.state(),
@@ -127,10 +158,26 @@ final class ParkedCommand {
         @Option(names = "--office", paramLabel = "ID", description = "One office. Default: all connected offices.")
         private @Nullable String officeId;
 
+        @Mixin
+        private DeviceOption deviceOption;
+
         @Override
         int runCommand(Source source) throws SQLException, IOException, InterruptedException {
-            List<String> officeIds = new RelayCommands(source, FleetStatus.readAfterHandovers(source))
-                    .retryParked(officeId == null ? null : OfficeIds.resolveId(source, officeId));
+            List<DeviceId> devices = deviceOption.resolveDevices(source, officeId);
+            FleetStatus fleet = FleetStatus.readAfterHandovers(source);
+            RelayCommands commands = new RelayCommands(source, fleet);
+            // Of several devices, those that are offline retry when they start.
+            List<String> connected = DeviceOption.formatKeys(devices).stream()
+                    .filter(key -> fleet.findOffice(key)
+                            .filter(OfficeStatus::connected)
+                            .isPresent())
+                    .toList();
+            List<String> keys = new ArrayList<>(devices.isEmpty() ? commands.retryParked(null) : List.of());
+            for (String key : connected.isEmpty() ? DeviceOption.formatKeys(devices) : connected) {
+                keys.addAll(commands.retryParked(key));
+            }
+            List<String> officeIds =
+                    keys.stream().map(key -> DeviceId.parseKey(key).toString()).toList();
             printResult(
                     Map.of("offices", officeIds),
                     officeIds.isEmpty()

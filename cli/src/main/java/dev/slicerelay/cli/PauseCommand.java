@@ -4,6 +4,7 @@ import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.SavedPauses;
 import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.PendingDefinition;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,6 +13,7 @@ import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands {@code pause} and {@code resume}. */
@@ -20,6 +22,9 @@ abstract class PauseCommand extends SourceCommand {
 
     @ArgGroup(multiplicity = "1")
     private OfficeSelection selection;
+
+    @Mixin
+    private DeviceOption deviceOption;
 
     private PauseCommand(boolean paused) {
         this.paused = paused;
@@ -42,11 +47,16 @@ abstract class PauseCommand extends SourceCommand {
 
     @Override
     final int runCommand(Source source) throws SQLException, InterruptedException {
-        List<String> officeIds = OfficeIds.resolveIds(source, selection.officeIds);
+        List<DeviceId> devices = deviceOption.isSet()
+                ? deviceOption.resolveDevices(source, selection.officeIds)
+                : OfficeIds.resolveIds(source, selection.officeIds).stream()
+                        .map(officeId -> new DeviceId(officeId, ""))
+                        .toList();
+        List<String> officeIds = DeviceOption.formatNames(devices);
         if (selection.all) {
             PauseStore.setAllPaused(source, paused);
         } else {
-            PauseStore.setPaused(source, officeIds, paused);
+            PauseStore.setPaused(source, DeviceOption.formatKeys(devices), paused);
         }
         String offices = selection.all
                 ? "every office."

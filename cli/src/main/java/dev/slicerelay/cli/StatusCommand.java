@@ -1,29 +1,32 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.FleetSummary;
-import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayStatus;
 import dev.slicerelay.io.ByteCounts;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
         description = {
-            "Show a summary, then the journal, the relays and each office, worst first.",
+            "Show a summary, then the journal, the relays, the edges and each office, worst first.",
             "Works with every relay down."
         },
         footer = {
@@ -34,6 +37,9 @@ import picocli.CommandLine.Option;
 final class StatusCommand extends SourceCommand {
     @Option(names = "--office", paramLabel = "ID", description = "List only this office. Repeatable.")
     private List<String> officeIds = new ArrayList<>();
+
+    @Mixin
+    private DeviceOption deviceOption;
 
     @Option(
             names = "--state",
@@ -50,9 +56,13 @@ final class StatusCommand extends SourceCommand {
     int runCommand(Source source) throws SQLException {
         List<OfficeStatus.State> states =
                 stateNames.stream().map(StatusCommand::parseState).toList();
-        List<String> selectedIds = officeIds.isEmpty() ? officeIds : OfficeIds.resolveIds(source, officeIds);
+        Set<DeviceId> selected = Set.copyOf(deviceOption.resolveDevices(source, officeIds));
+        Set<String> selectedIds = selected.stream().map(DeviceId::officeId).collect(Collectors.toSet());
         FleetStatus fleet = FleetStatus.read(source)
-                .filterOffices(office -> (selectedIds.isEmpty() || selectedIds.contains(office.office()))
+                .filterOffices(office -> (selectedIds.isEmpty()
+                                || (deviceOption.isSet()
+                                        ? selected.contains(office.toDeviceId())
+                                        : selectedIds.contains(office.office())))
                         && (states.isEmpty() || states.contains(office.state())));
         printResult(
                 fleet,
@@ -63,6 +73,7 @@ final class StatusCommand extends SourceCommand {
                                 Formats.formatPendingDefinition(fleet.pendingDefinition()),
                                 formatCapture(fleet.source()),
                                 formatRelays(fleet),
+                                formatEdges(fleet),
                                 formatOffices(fleet))
                         .filter(section -> !section.isEmpty())
                         .map(String::stripTrailing)
@@ -121,12 +132,28 @@ final class StatusCommand extends SourceCommand {
         return table.toString();
     }
 
+    private static String formatEdges(FleetStatus fleet) {
+        TextTable table = new TextTable("EDGE", "SCOPE", "STATE", "LAG", "OFFICES", "ROWS", "PARENT", "DETAIL");
+        for (EdgeStatus edge : fleet.edges()) {
+            table.addRow(
+                    edge.address(),
+                    edge.describeScope(),
+                    edge.state(),
+                    edge.state() == RelayStatus.State.READY ? Duration.ofMillis(edge.lagMillis()) : "-",
+                    edge.officeCount(),
+                    edge.rowCount(),
+                    edge.parent(),
+                    edge.describeLack().isEmpty() ? edge.detail() : "lacks " + edge.describeLack());
+        }
+        return table.toString();
+    }
+
     private static String formatOffices(FleetStatus fleet) {
         TextTable table =
                 new TextTable("OFFICE", "STATE", "LAG", "ROWS", "PARKED", "HELD", "RETAINED", "RELAY", "DETAIL");
         for (OfficeStatus office : fleet.offices()) {
             table.addRow(
-                    office.office(),
+                    office.toDeviceId().toString(),
                     office.state(),
                     office.relay() == null ? "-" : Duration.ofMillis(office.lagMillis()),
                     office.rowCount(),

@@ -1,9 +1,11 @@
 package dev.slicerelay.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.security.SecuritySettings;
 import dev.slicerelay.security.SecurityStore;
@@ -27,11 +29,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "token",
-        description = "Create, list, rotate, reinstate, suspend and revoke the credentials of offices.",
+        description = "Create, list, rotate, reinstate, suspend and revoke the credentials of offices and edges.",
         subcommands = {
             TokenCommand.Create.class,
             TokenCommand.ListTokens.class,
@@ -57,21 +60,53 @@ final class TokenCommand {
         boolean all;
     }
 
+    static final class HolderSelection {
+        @Option(
+                names = "--office",
+                required = true,
+                paramLabel = "ID",
+                description = "One office, by its key in the offices table.")
+        @Nullable
+        String officeId;
+
+        @Option(
+                names = "--region",
+                required = true,
+                paramLabel = "REGION",
+                description = "An edge of the offices with this value in the rules' region_column.")
+        @Nullable
+        String region;
+
+        @Option(names = "--all", required = true, description = "Every office.")
+        boolean all;
+    }
+
     @Command(
             name = "create",
             description = {
-                "Create an office's credential, which also pins the relays' certificate.",
+                "Create the credential of an office or an edge, which also pins the relays' certificate.",
                 "The office's earlier tokens stay valid. --all keeps each file that holds a valid token."
             },
             footer = {
                 "  slicerelay token create --office 7 > 7.token",
-                "  slicerelay token create --all --output-dir tokens"
+                "  slicerelay token create --all --output-dir tokens",
+                "  slicerelay token create --office 7 --device till-2 > till-2.token",
+                "  slicerelay token create --region 3 > region-3.token"
             })
     static final class Create extends SourceCommand {
         private static final Pattern RESERVED_IN_FILE_NAME = Pattern.compile("[\\p{Cntrl}%/\\\\:*?\"<>|]");
 
         @ArgGroup(multiplicity = "1")
-        private OfficeSelection selection;
+        private HolderSelection selection;
+
+        @Option(
+                names = "--device",
+                paramLabel = "NAME",
+                description = "With --office: a token for this device, which has its own database and status.")
+        private @Nullable String device;
+
+        @Option(names = "--edge", description = "With --office: a token for an edge that serves the office's devices.")
+        private boolean isForEdge;
 
         @Option(
                 names = "--output-dir",
@@ -79,14 +114,22 @@ final class TokenCommand {
                 description = "Write ID.token files that only their owner can read. Required with --all.")
         private @Nullable Path outputDirectory;
 
-        private record PrintedToken(String office, String token) {}
-
-        private record WrittenToken(String office, String file) {}
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        private record PrintedToken(
+                @Nullable String office,
+                @Nullable String device,
+                @Nullable String region,
+                @Nullable String token,
+                @Nullable String file) {}
 
         @Override
         int runCommand(Source source) throws SQLException, IOException {
             if (selection.all && outputDirectory == null) {
                 throw new ConfigurationException("--all writes one file for each office; add --output-dir DIR");
+            } else if ((device != null || isForEdge) && (selection.officeId == null || (device != null && isForEdge))) {
+                throw new ConfigurationException("--device and --edge need --office, and exclude each other");
+            } else if (device != null) {
+                DeviceId.checkName(device);
             }
             Table offices = Installation.readDefinition(source).getOfficesTable();
             if (outputDirectory != null && !Files.isWritable(Files.createDirectories(outputDirectory))) {
@@ -94,14 +137,14 @@ final class TokenCommand {
             }
             TokenStore store = new TokenStore(source);
             SecuritySettings settings = new SecurityStore(source).readSettings();
-            List<Token> tokens = selection.officeId == null
+            List<Token> tokens = selection.all
                     ? store.createMissingTokens(
                             offices,
                             id -> findWrittenToken(id).filter(token -> settings.hasCertificate(token.fingerprint())))
-                    : List.of(store.createToken(offices, selection.officeId));
+                    : List.of(createToken(store, offices));
             if (outputDirectory == null) {
                 Token token = tokens.getFirst();
-                printResult(new PrintedToken(token.officeId(), token.formatLine()), token.formatLine());
+                printResult(describeToken(token, null), token.formatLine());
             } else {
                 printResult(
                         writeTokens(tokens, outputDirectory),
@@ -110,30 +153,60 @@ final class TokenCommand {
             return ExitCode.OK;
         }
 
+        private Token createToken(TokenStore store, Table offices) throws SQLException {
+            if (selection.officeId == null) {
+                return store.createRegionToken(Objects.requireNonNull(selection.region));
+            } else if (device != null) {
+                return store.createDeviceToken(offices, selection.officeId, device);
+            }
+            return isForEdge
+                    ? store.createOfficeEdgeToken(offices, selection.officeId)
+                    : store.createToken(offices, selection.officeId);
+        }
+
+        private PrintedToken describeToken(Token token, @Nullable Path file) {
+            boolean isRegion = token.kind() == Token.Kind.REGION_EDGE;
+            return new PrintedToken(
+                    isRegion ? null : token.officeId(),
+                    device,
+                    isRegion ? token.officeId() : null,
+                    file == null ? token.formatLine() : null,
+                    file == null ? null : file.toString());
+        }
+
+        private String formatFileSuffix(Token token) {
+            return switch (token.kind()) {
+                case OFFICE -> device == null ? ".token" : "." + device + ".device-token";
+                case OFFICE_EDGE -> ".edge-token";
+                case REGION_EDGE -> ".region-token";
+            };
+        }
+
         private Optional<Token> findWrittenToken(String officeId) {
             try {
-                return Optional.of(Token.readFile(resolveTokenFile(Objects.requireNonNull(outputDirectory), officeId)));
+                return Optional.of(
+                        Token.readFile(resolveTokenFile(Objects.requireNonNull(outputDirectory), officeId, ".token")));
             } catch (ConfigurationException _) {
                 return Optional.empty();
             }
         }
 
-        private static Path resolveTokenFile(Path directory, String officeId) {
+        private static Path resolveTokenFile(Path directory, String officeId, String suffix) {
             String name = RESERVED_IN_FILE_NAME
                     .matcher(officeId)
                     .replaceAll(match -> "%"
                             + HexFormat.of().withUpperCase().toHexDigits((byte)
                                     match.group().charAt(0)));
-            return directory.resolve(name + ".token");
+            return directory.resolve(name + suffix);
         }
 
-        private List<WrittenToken> writeTokens(List<Token> tokens, Path directory) throws IOException {
-            List<WrittenToken> written = new ArrayList<>();
+        private List<PrintedToken> writeTokens(List<Token> tokens, Path directory) throws IOException {
+            List<PrintedToken> written = new ArrayList<>();
             try (Progress progress = startProgress("Writing tokens")) {
                 for (Token token : tokens) {
-                    Path file = resolveTokenFile(directory, token.officeId());
+                    Path file = resolveTokenFile(directory, token.officeId(), formatFileSuffix(token));
                     token.writeFile(file);
-                    written.add(new WrittenToken(token.officeId(), file.toString()));
+                    written.add(describeToken(token, file));
                     progress.setActivity("Wrote " + written.size() + " of " + tokens.size() + " tokens");
                 }
             }
@@ -148,13 +221,29 @@ final class TokenCommand {
     static final class ListTokens extends SourceCommand {
         private record ListedToken(
                 long id,
-                String office,
+                @Nullable String office,
+                @Nullable String device,
+                @Nullable String region,
+                boolean edge,
                 String createdAt,
                 boolean rotationPending,
                 @Nullable String lastConnectedAt,
                 boolean officeExists,
                 boolean suspended,
                 boolean paused) {
+            String describeHolder() {
+                if (office == null) {
+                    return "edge of region " + region;
+                }
+                return edge
+                        ? "edge of " + office
+                        : new DeviceId(office, Objects.requireNonNullElse(device, "")).toString();
+            }
+
+            String describeOfficeRow() {
+                return office == null ? "-" : officeExists ? "exists" : "absent";
+            }
+
             String describeState() {
                 if (suspended) {
                     return "suspended";
@@ -174,7 +263,10 @@ final class TokenCommand {
                     .listTokens().stream()
                             .map(token -> new ListedToken(
                                     token.id(),
-                                    token.officeId(),
+                                    token.kind() == Token.Kind.REGION_EDGE ? null : token.officeId(),
+                                    token.device().isEmpty() ? null : token.device(),
+                                    token.kind() == Token.Kind.REGION_EDGE ? token.officeId() : null,
+                                    token.kind() != Token.Kind.OFFICE,
                                     formatTime(token.createdAt()),
                                     token.rotationPending(),
                                     token.lastConnectedAt() == null ? null : formatTime(token.lastConnectedAt()),
@@ -186,10 +278,10 @@ final class TokenCommand {
                     new TextTable("ID", "OFFICE", "CREATED", "LAST CONNECTED", "OFFICE ROW", "STATE", "ROTATION");
             tokens.forEach(token -> table.addRow(
                     Long.toString(token.id()),
-                    token.office(),
+                    token.describeHolder(),
                     token.createdAt(),
                     Objects.requireNonNullElse(token.lastConnectedAt(), "-"),
-                    token.officeExists() ? "exists" : "absent",
+                    token.describeOfficeRow(),
                     token.describeState(),
                     token.rotationPending() ? "pending" : ""));
             printResult(tokens, tokens.isEmpty() ? "There are no tokens." : table.toString());
@@ -206,15 +298,25 @@ final class TokenCommand {
             footer = "  slicerelay token rotate --all")
     static final class Rotate extends SourceCommand {
         @ArgGroup(multiplicity = "1")
-        private OfficeSelection selection;
+        private HolderSelection selection;
+
+        @Mixin
+        private DeviceOption deviceOption;
 
         @Override
         int runCommand(Source source) throws SQLException {
             Installation.requireInstalled(source);
             TokenStore store = new TokenStore(source);
-            int tokenCount = selection.officeId == null
-                    ? store.rotateAllTokens()
-                    : store.rotateOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            int tokenCount;
+            if (deviceOption.isSet()) {
+                tokenCount = store.rotateDeviceTokens(
+                        deviceOption.resolveDevices(source, selection.officeId).getFirst());
+            } else if (selection.officeId != null) {
+                tokenCount = store.rotateOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            } else {
+                tokenCount =
+                        selection.region == null ? store.rotateAllTokens() : store.rotateRegionTokens(selection.region);
+            }
             printResult(
                     Map.of("tokenCount", tokenCount),
                     "Started the rotation of " + Formats.formatCount(tokenCount, "token")
@@ -302,8 +404,23 @@ final class TokenCommand {
         @ArgGroup(multiplicity = "1")
         private TokenSelection selection;
 
+        @Mixin
+        private DeviceOption deviceOption;
+
         static final class TokenSelection {
-            @Option(names = "--office", required = true, paramLabel = "ID", description = "Every token of this office.")
+            @Option(
+                    names = "--region",
+                    required = true,
+                    paramLabel = "REGION",
+                    description = "The tokens of this region's edges.")
+            @Nullable
+            String region;
+
+            @Option(
+                    names = "--office",
+                    required = true,
+                    paramLabel = "ID",
+                    description = "Every token of this office, its devices and its own edges.")
             @Nullable
             String officeId;
 
@@ -319,9 +436,17 @@ final class TokenCommand {
         int runCommand(Source source) throws SQLException {
             Installation.requireInstalled(source);
             TokenStore store = new TokenStore(source);
-            int tokenCount = selection.officeId == null
-                    ? store.revokeToken(selection.tokenId)
-                    : store.revokeOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            int tokenCount;
+            if (deviceOption.isSet()) {
+                tokenCount = store.revokeDeviceTokens(
+                        deviceOption.resolveDevices(source, selection.officeId).getFirst());
+            } else if (selection.officeId != null) {
+                tokenCount = store.revokeOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            } else {
+                tokenCount = selection.region == null
+                        ? store.revokeToken(selection.tokenId)
+                        : store.revokeRegionTokens(selection.region);
+            }
             printResult(
                     Map.of("tokenCount", tokenCount),
                     tokenCount > 0

@@ -1,14 +1,17 @@
 package dev.slicerelay.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
-import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.OfficeWaiter;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -18,8 +21,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -41,6 +46,9 @@ final class VerifyCommand extends SourceCommand {
             description = "An office to verify. Repeatable. Default: all running offices.")
     private List<String> officeIds = new ArrayList<>();
 
+    @Mixin
+    private DeviceOption deviceOption;
+
     @Option(names = "--repair", description = "Wait until the rows that differ are corrected, and then exit with 0.")
     private boolean repair;
 
@@ -55,14 +63,22 @@ final class VerifyCommand extends SourceCommand {
 
     private record OfficeResult(
             String office,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String device,
+
             Outcome result,
             long rowCount,
             long exceptionCount,
             long differenceCount,
             List<RowDifference> differences,
             String error) {
-        static OfficeResult ofFailure(String officeId, String error) {
-            return new OfficeResult(officeId, Outcome.FAILED, 0, 0, 0, List.of(), error);
+        static OfficeResult ofFailure(DeviceId id, String error) {
+            return new OfficeResult(id.officeId(), id.findName(), Outcome.FAILED, 0, 0, 0, List.of(), error);
+        }
+
+        DeviceId toDeviceId() {
+            return new DeviceId(office, requireNonNullElse(device, ""));
         }
 
         boolean matchesSlice() {
@@ -77,8 +93,8 @@ final class VerifyCommand extends SourceCommand {
         awaitActivation(source);
         FleetStatus fleet = FleetStatus.readAfterHandovers(source);
         RelayCommands relays = new RelayCommands(source, fleet);
-        List<String> selectedIds =
-                officeIds.isEmpty() ? listOffices(fleet, true) : OfficeIds.resolveIds(source, officeIds);
+        List<DeviceId> namedIds = deviceOption.resolveDevices(source, officeIds);
+        List<DeviceId> selectedIds = officeIds.isEmpty() ? listOffices(fleet, true) : namedIds;
         List<OfficeResult> compared = new ArrayList<>();
         List<OfficeResult> results;
         try (Progress progress = startProgress("Verifying " + Formats.formatCount(selectedIds.size(), "office"))) {
@@ -93,7 +109,7 @@ final class VerifyCommand extends SourceCommand {
         List<Warning> warnings = listUnmetForeignKeys(FleetStatus.read(source), selectedIds);
         boolean exact =
                 !results.isEmpty() && warnings.isEmpty() && results.stream().allMatch(OfficeResult::matchesSlice);
-        List<String> skipped = officeIds.isEmpty() ? listOffices(fleet, false) : List.of();
+        List<String> skipped = officeIds.isEmpty() ? DeviceOption.formatNames(listOffices(fleet, false)) : List.of();
         printResult(
                 new Result(exact, results, skipped, warnings),
                 (results.isEmpty()
@@ -119,7 +135,7 @@ final class VerifyCommand extends SourceCommand {
             throws SQLException, InterruptedException {
         List<String> matchingIds = results.stream()
                 .filter(OfficeResult::matchesSlice)
-                .map(OfficeResult::office)
+                .map(result -> result.toDeviceId().formatKey())
                 .toList();
         if (matchingIds.isEmpty()) {
             return results;
@@ -129,45 +145,48 @@ final class VerifyCommand extends SourceCommand {
         String error = "it has not applied the latest changes within " + APPLY_TIMEOUT.toSeconds()
                 + " s; 'slicerelay status' shows its state";
         return results.stream()
-                .map(result ->
-                        pendingIds.contains(result.office()) ? OfficeResult.ofFailure(result.office(), error) : result)
+                .map(result -> pendingIds.contains(result.toDeviceId().formatKey())
+                        ? OfficeResult.ofFailure(result.toDeviceId(), error)
+                        : result)
                 .toList();
     }
 
-    private static List<Warning> listUnmetForeignKeys(FleetStatus fleet, List<String> officeIds) {
+    private static List<Warning> listUnmetForeignKeys(FleetStatus fleet, List<DeviceId> officeIds) {
         Stream<Warning> officeWarnings = fleet.offices().stream()
-                .filter(office -> officeIds.contains(office.office()))
+                .filter(office -> officeIds.contains(office.toDeviceId()))
                 .flatMap(office -> office.warnings().stream()
                         .filter(warning -> warning.kind() == Warning.Kind.FOREIGN_KEY_UNMET)
-                        .map(warning -> warning.withReporter("Office " + office.office())));
+                        .map(warning -> warning.withReporter("Office " + office.toDeviceId())));
         return Stream.concat(fleet.listWarnings(Warning.Kind.TABLE_AWAITS_INIT).stream(), officeWarnings)
                 .toList();
     }
 
-    private static List<String> listOffices(FleetStatus fleet, boolean running) {
+    private static List<DeviceId> listOffices(FleetStatus fleet, boolean running) {
         return fleet.offices().stream()
                 .filter(office -> office.running() == running && office.state() != OfficeStatus.State.REVOKED)
-                .map(OfficeStatus::office)
+                .map(OfficeStatus::toDeviceId)
                 .toList();
     }
 
-    private OfficeResult verifyOffice(RelayCommands relays, FleetStatus fleet, String officeId) {
-        String pauseReason =
-                fleet.findOffice(officeId).map(OfficeStatus::pauseReason).orElse("");
+    private OfficeResult verifyOffice(RelayCommands relays, FleetStatus fleet, DeviceId device) {
+        String pauseReason = fleet.findOffice(device.formatKey())
+                .map(OfficeStatus::pauseReason)
+                .orElse("");
         if (!pauseReason.isEmpty()) {
-            return OfficeResult.ofFailure(officeId, pauseReason);
+            return OfficeResult.ofFailure(device, pauseReason);
         }
         if (fleet.pendingDefinition() != null) {
-            return OfficeResult.ofFailure(officeId, fleet.pendingDefinition().formatProgress());
+            return OfficeResult.ofFailure(device, fleet.pendingDefinition().formatProgress());
         }
         try {
-            RelayOperations.Verification verification = relays.verifyOffice(officeId, repair);
+            RelayOperations.Verification verification = relays.verifyOffice(device.formatKey(), repair);
             Outcome outcomeIfDifferent = verification.repaired() ? Outcome.REPAIRED : Outcome.DIFFERENT;
             return new OfficeResult(
-                    officeId,
+                    device.officeId(),
+                    device.findName(),
                     verification.differenceCount() == 0 ? Outcome.EXACT : outcomeIfDifferent,
                     verification.rowCount(),
-                    fleet.findOffice(officeId)
+                    fleet.findOffice(device.formatKey())
                             .map(OfficeStatus::countExceptions)
                             .orElse(0L),
                     verification.differenceCount(),
@@ -177,7 +196,7 @@ final class VerifyCommand extends SourceCommand {
                             .toList(),
                     "");
         } catch (IOException e) {
-            return OfficeResult.ofFailure(officeId, String.valueOf(e.getMessage()));
+            return OfficeResult.ofFailure(device, String.valueOf(e.getMessage()));
         }
     }
 
@@ -198,7 +217,7 @@ final class VerifyCommand extends SourceCommand {
         office.differences()
                 .forEach(row -> table.addRow(row.table(), row.key(), row.kind(), row.inRelay() ? "relay" : "office"));
         long omittedCount = office.differenceCount() - office.differences().size();
-        return Formats.escapeControls("Office " + office.office() + ": " + summary) + "\n"
+        return Formats.escapeControls("Office " + office.toDeviceId() + ": " + summary) + "\n"
                 + (office.exceptionCount() > 0
                         ? "  except " + Formats.formatCount(office.exceptionCount(), "parked, held or retained row")
                                 + "; see: slicerelay parked list\n"

@@ -1,6 +1,5 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeWaiter;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -31,6 +31,9 @@ final class WaitCommand extends SourceCommand {
             description = "An office to wait for, connected or not. Repeatable. Default: all running offices.")
     private List<String> officeIds = new ArrayList<>();
 
+    @Mixin
+    private DeviceOption deviceOption;
+
     @Option(names = "--all", description = "Also wait for the offices that are offline: all that have a valid token.")
     private boolean includesOffline;
 
@@ -46,6 +49,7 @@ final class WaitCommand extends SourceCommand {
         if (includesOffline && !officeIds.isEmpty()) {
             throw new ConfigurationException("--all and --office exclude each other");
         }
+        List<String> keys = DeviceOption.formatKeys(deviceOption.resolveDevices(source, officeIds));
         OfficeWaiter.Outcome outcome;
         try (Progress progress = startProgress("Creating a horizon")) {
             Consumer<OfficeWaiter.Outcome> listener = partial -> progress.setActivity(
@@ -56,8 +60,9 @@ final class WaitCommand extends SourceCommand {
                                     + partial.pending().size() + " pending");
             outcome = includesOffline
                     ? OfficeWaiter.waitForAllOffices(source, timeout, listener)
-                    : OfficeWaiter.waitForOffices(source, OfficeIds.resolveIds(source, officeIds), timeout, listener);
+                    : OfficeWaiter.waitForOffices(source, keys, timeout, listener);
         }
+        outcome = outcome.formatNames();
         printResult(
                 outcome,
                 describeOutcome(outcome)

@@ -31,6 +31,8 @@ public record Warning(Kind kind, String text) {
         TYPE_NOT_CONVERTED,
         LOCAL_WRITES_OVERWRITTEN,
         LOCAL_VALUES_UNMATCHED,
+        EDGE_OUTDATED,
+        EDGE_REFUSED_OFFICE,
 
         /** A kind that a node of another release has reported, and this one does not know. */
         OTHER;

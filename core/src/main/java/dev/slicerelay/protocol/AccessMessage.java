@@ -32,7 +32,7 @@ public sealed interface AccessMessage extends Message.Group {
      *
      * @param regionId that of the token's office, or empty if it has none
      * @param issuedMicros the source's clock when the statement was true
-     * @param revokedEdgeKeys the {@link EdgeScope#tokenKey} of each revoked edge of that region and that office
+     * @param revokedEdgeKeys the {@link TokenHolder#tokenKey} of each revoked edge of that region and that office
      * @param tag proves that the statement is from a central relay, and for this token
      */
     record Permit(String regionId, long issuedMicros, List<String> revokedEdgeKeys, byte[] tag)

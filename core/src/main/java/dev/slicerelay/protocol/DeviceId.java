@@ -1,7 +1,9 @@
 package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.ConfigurationException;
+import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One database of an office. Each device has its own session, position and status.
@@ -27,6 +29,24 @@ public record DeviceId(String officeId, String device) {
     public static DeviceId parseKey(String key) {
         int index = key.lastIndexOf(SEPARATOR);
         return index < 0 ? new DeviceId(key, "") : new DeviceId(key.substring(0, index), key.substring(index + 1));
+    }
+
+    /** Returns the value of the device with {@code key}, or else that of its office, or null. */
+    public static <T> @Nullable T findValue(Map<String, T> valuesByKey, String key) {
+        T value = valuesByKey.get(key);
+        return value != null || key.indexOf(SEPARATOR) < 0
+                ? value
+                : valuesByKey.get(formatOfficeKey(parseKey(key).officeId));
+    }
+
+    /** Returns the key of the office's device without a name. */
+    public static String formatOfficeKey(String officeId) {
+        return new DeviceId(officeId, "").formatKey();
+    }
+
+    /** Returns the name for JSON output, which is null for a token without one. */
+    public @Nullable String findName() {
+        return device.isEmpty() ? null : device;
     }
 
     /** Returns the text under which the source stores the device's status and pause. Without a name it is the office id. */

@@ -51,8 +51,8 @@ public final class EdgeTrust {
     /** Keeps an authentic {@code permit}. That of a central relay is the present state, whatever the source's clock has done. */
     synchronized void addPermit(AccessMessage.Permit permit, boolean isFromCentralRelay) {
         boolean isChanged = revokedEdgeKeys.addAll(permit.revokedEdgeKeys());
-        if (isFromCentralRelay || permit.issuedMicros() > issuedMicros) {
-            isChanged |= !regionId.equals(permit.regionId()) || !regionId.isEmpty();
+        if (isFromCentralRelay || permit.issuedMicros() >= issuedMicros) {
+            isChanged |= !regionId.equals(permit.regionId()) || issuedMicros != permit.issuedMicros();
             regionId = permit.regionId();
             issuedMicros = permit.issuedMicros();
         }
@@ -61,12 +61,12 @@ public final class EdgeTrust {
         }
     }
 
-    public synchronized boolean isRevoked(EdgeScope edge) {
+    public synchronized boolean isRevoked(TokenHolder edge) {
         return revokedEdgeKeys.contains(edge.tokenKey());
     }
 
     /** Returns whether the latest permit lets {@code edge} serve the office. Without a permit, any region's may. */
-    public synchronized boolean mayServe(EdgeScope edge) {
+    public synchronized boolean mayServe(TokenHolder edge) {
         return !isRevoked(edge) && edge.includesOffice(officeId, issuedMicros == 0 ? edge.regionId() : regionId);
     }
 

@@ -62,6 +62,11 @@ public final class FrameSocket implements AutoCloseable {
         maxBodyBytes = MessageCodec.MAX_RELAY_FRAME_BYTES;
     }
 
+    /** Returns how many bytes have arrived, also within a message. */
+    public long getReceivedByteCount() {
+        return socket.getReceivedByteCount();
+    }
+
     /** Returns the protocol version of the connection. */
     public int getVersion() {
         return version;

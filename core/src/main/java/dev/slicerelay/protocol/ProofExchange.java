@@ -39,7 +39,7 @@ public final class ProofExchange {
 
     /** Proves the token if {@link #usesProofs}, and waits until the server has shown its permit. Returns the rejection of either side. */
     public Optional<Message.Rejection> proveToken(FrameSocket socket, int timeoutMillis) throws IOException {
-        EdgeScope edge = server.edge();
+        TokenHolder edge = server.edge();
         if (!usesProofs()) {
             return Optional.empty();
         } else if (edge != null && trust.isRevoked(edge)) {
@@ -103,13 +103,13 @@ public final class ProofExchange {
     }
 
     private AccessMessage.Proof createProof() {
-        EdgeScope edge = server.edge();
+        TokenHolder edge = server.edge();
         claim = TokenClaim.create(token, hasPosition, edge == null ? "" : edge.tokenKey());
         return AccessMessage.Proof.create(token, claim, server.binding());
     }
 
     private Message.@Nullable Rejection acceptPermit(AccessMessage.Permit permit) {
-        EdgeScope edge = server.edge();
+        TokenHolder edge = server.edge();
         if (edge != null
                 && !permit.hasValidTag(TokenKeys.fromToken(token))
                 && !permit.hasValidTag(TokenKeys.fromToken(previousToken))) {
@@ -119,7 +119,7 @@ public final class ProofExchange {
         return edge == null || trust.mayServe(edge) ? null : refuseEdge(edge);
     }
 
-    private Message.Rejection refuseEdge(EdgeScope edge) {
+    private Message.Rejection refuseEdge(TokenHolder edge) {
         return new Message.Rejection(
                 Message.Rejection.Reason.OUTSIDE_SCOPE,
                 trust.isRevoked(edge)

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param binding the connection's {@link ChannelBinding}
  */
 public record ServerIdentity(
-        X509Certificate pinned, @Nullable EdgeScope edge, byte[] binding) {
+        X509Certificate pinned, @Nullable TokenHolder edge, byte[] binding) {
     /** The trust manager has checked the chain, in this handshake or in the one that it resumes. */
     static ServerIdentity fromSocket(SSLSocket socket) throws SSLException {
         Certificate[] chain = socket.getSession().getPeerCertificates();
         try {
             return new ServerIdentity(
                     (X509Certificate) chain[chain.length - 1],
-                    chain.length == 1 ? null : EdgeScope.fromCertificate((X509Certificate) chain[0]),
+                    chain.length == 1 ? null : TokenHolder.fromCertificate((X509Certificate) chain[0]),
                     ChannelBinding.exportBinding(socket));
         } catch (CertificateException e) {
             throw new SSLException(e.getMessage(), e);

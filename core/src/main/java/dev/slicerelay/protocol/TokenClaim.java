@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param subject see {@link Token#officeId}
  * @param keyId see {@link TokenKeys#deriveKeyId}
  * @param hasPosition whether the client is an office that has applied a delivery
- * @param contactedEdgeKey the {@link EdgeScope#tokenKey} of the edge that the client has connected to, or empty for a central relay
+ * @param contactedEdgeKey the {@link TokenHolder#tokenKey} of the edge that the client has connected to, or empty for a central relay
  */
 public record TokenClaim(
         Token.Kind kind,

@@ -4,13 +4,13 @@ import static dev.slicerelay.office.HandshakeTimeouts.MAX_TIMEOUT_MILLIS;
 import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
 
 import dev.slicerelay.io.Backoff;
-import dev.slicerelay.protocol.EdgeScope;
 import dev.slicerelay.protocol.EdgeTrust;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.HttpProxy;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.TlsClient;
+import dev.slicerelay.protocol.TokenHolder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +132,7 @@ final class RelayDialer implements FailoverPolicy.Prober {
     /** Returns the answer, and passes the connection to {@code releaser}. Without an answer, closes the connection. */
     private Optional<Boolean> probeRelay(
             RelayConnection connection, Message.Probe probe, int timeoutMillis, Consumer<RelayConnection> releaser) {
-        EdgeScope edge = connection.socket().getServer().edge();
+        TokenHolder edge = connection.socket().getServer().edge();
         if (edge != null && !trust.mayServe(edge)) {
             releaser.accept(connection);
             return Optional.of(false);

@@ -1,6 +1,6 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.transport.AdminHandler;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,34 +20,38 @@ public final class CommandHandler implements AdminHandler {
     @Override
     public void handleRequest(String json, Consumer<String> parts) {
         Object lastPart = switch (Json.parseValue(json, CommandRequest.class)) {
-            case CommandRequest.Retry request -> retryParked(request.officeId());
+            case CommandRequest.Retry request -> retryParked(findHost(request.edge()), request.officeId());
             case CommandRequest.ListTables _ -> operations.listTables();
             case CommandRequest.CountRows request ->
-                operations.countLedgerRows(request.officeId(), request.position()).entrySet().stream()
+                operations
+                        .countLedgerRows(DeviceId.parseKey(request.officeId()), request.position())
+                        .entrySet()
+                        .stream()
                         .map(entry -> new CommandRequest.TableCount(entry.getKey(), entry.getValue()))
                         .toList();
             case CommandRequest.ListKeys request -> sendKeys(request, parts);
             case CommandRequest.Explain request ->
-                operations.explainRow(request.officeId(), request.table(), request.key());
-            case CommandRequest.Verify request -> operations.verifyOffice(request.officeId(), request.repair());
+                operations.explainRow(DeviceId.parseKey(request.officeId()), request.table(), request.key());
+            case CommandRequest.Verify request ->
+                findHost(request.edge()).verifyOffice(request.officeId(), request.repair());
             case CommandRequest.FindLostRows request -> {
-                operations.findLostRows(request.officeId(), rows -> sendRows(rows, parts));
+                findHost(request.edge()).findLostRows(request.officeId(), rows -> sendRows(rows, parts));
                 yield List.of();
             }
         };
         parts.accept(Json.formatValue(lastPart));
     }
 
-    private List<String> retryParked(@Nullable String officeId) {
-        if (officeId == null) {
-            return operations.listSessions().stream()
-                    .map(SessionStatus::officeId)
-                    .filter(operations::retryParked)
-                    .toList();
-        } else if (!operations.retryParked(officeId)) {
-            throw new IllegalStateException("office " + officeId + " is not connected");
+    private SessionHost findHost(@Nullable String edgeName) {
+        return edgeName == null ? operations : operations.getEdge(edgeName);
+    }
+
+    private static List<String> retryParked(SessionHost host, @Nullable String key) {
+        List<String> keys = host.retryParked(key);
+        if (key != null && keys.isEmpty()) {
+            throw new IllegalStateException("office " + DeviceId.parseKey(key) + " is not connected");
         }
-        return List.of(officeId);
+        return keys;
     }
 
     /** Sends at least one part, so that a disconnected client is noticed. */
@@ -60,7 +64,7 @@ public final class CommandHandler implements AdminHandler {
     /** Sends the full parts, and returns the remaining keys. */
     private List<List<String>> sendKeys(CommandRequest.ListKeys request, Consumer<String> parts) {
         List<List<String>> keys = new ArrayList<>();
-        operations.listLedgerKeys(request.officeId(), request.position(), request.table(), key -> {
+        operations.listLedgerKeys(DeviceId.parseKey(request.officeId()), request.position(), request.table(), key -> {
             keys.add(key);
             if (keys.size() == KEYS_PER_PART) {
                 parts.accept(Json.formatValue(keys));

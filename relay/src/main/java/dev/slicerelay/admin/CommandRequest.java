@@ -6,7 +6,10 @@ import dev.slicerelay.model.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A request from {@link RelayCommands} to a relay's {@link CommandHandler}. */
+/**
+ * A request from {@link RelayCommands} to a relay's {@link CommandHandler}. An {@code officeId} is a {@link
+ * dev.slicerelay.protocol.DeviceId#formatKey}, and an {@code edge} is the name of the one that has its connection.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
 @JsonSubTypes({
     @JsonSubTypes.Type(CommandRequest.Retry.class),
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 })
 sealed interface CommandRequest {
     /** Applies to every connected office if {@code officeId} is null. */
-    record Retry(@Nullable String officeId) implements CommandRequest {}
+    record Retry(@Nullable String officeId, @Nullable String edge) implements CommandRequest {}
 
     record ListTables() implements CommandRequest {}
 
@@ -29,9 +32,9 @@ sealed interface CommandRequest {
 
     record Explain(String officeId, String table, List<String> key) implements CommandRequest {}
 
-    record Verify(String officeId, boolean repair) implements CommandRequest {}
+    record Verify(String officeId, boolean repair, @Nullable String edge) implements CommandRequest {}
 
-    record FindLostRows(String officeId) implements CommandRequest {}
+    record FindLostRows(String officeId, @Nullable String edge) implements CommandRequest {}
 
     /** One element of the answer to {@link CountRows}. */
     record TableCount(String table, long rowCount) {}

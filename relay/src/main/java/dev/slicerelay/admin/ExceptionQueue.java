@@ -5,11 +5,8 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.TableIds;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.source.Sql;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
+import java.io.IOException;
 import java.sql.SQLException;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Exception pages on their way to the source. Any thread adds pages, and the publisher's thread stores them. */
 final class ExceptionQueue {
-    private static final String STORE_PAGE = Sql.getResource(ExceptionQueue.class, "store-exception-page.sql");
     private static final int BATCH_PAGE_COUNT = 128;
+
+    /** With one more page, and escaped twice, a batch still fits an edge's frame. */
+    private static final int BATCH_BYTES = 1 << 20;
 
     /** Limits the space that one office can occupy in the source. */
     private static final long MAX_LIST_BYTES = 1L << 30;
@@ -36,7 +35,6 @@ final class ExceptionQueue {
     /** Keeps a stored page out of the TOAST table, to which row-level security does not apply. */
     private static final int MAX_PART_BYTES = 7000;
 
-    private final String relay;
     private final Queue<QueuedPage> pages = new ConcurrentLinkedQueue<>();
 
     /** The extent of each office's latest list, including queued pages. Guarded by this. */
@@ -69,10 +67,6 @@ final class ExceptionQueue {
             List<String> parts,
             @Nullable OfficeSchema schema,
             CompletableFuture<Void> stored) {}
-
-    ExceptionQueue(String relay) {
-        this.relay = relay;
-    }
 
     void setSchema(String officeId, long schemaHash, @Nullable Schema schema) {
         schemas.put(officeId, new OfficeSchema(schemaHash, schema));
@@ -147,14 +141,7 @@ final class ExceptionQueue {
     }
 
     /** Returns the offices whose stored pages a crash, failover or restore of the source has lost. They must send their lists again. */
-    Set<String> discardLostLists(Connection connection) throws SQLException {
-        Map<UUID, Integer> pageCounts = new HashMap<>();
-        Sql.queryRows(
-                        connection,
-                        Sql.getResource(ExceptionQueue.class, "count-exception-pages.sql"),
-                        row -> Map.entry(row.getObject(1, UUID.class), row.getInt(2)),
-                        relay)
-                .forEach(count -> pageCounts.put(count.getKey(), count.getValue()));
+    Set<String> discardLostLists(Map<UUID, Integer> pageCounts) {
         Set<String> officeIds = Stream.concat(storedLists.entrySet().stream(), partlyStoredLists.entrySet().stream())
                 .filter(list -> pageCounts.getOrDefault(list.getValue().id(), 0)
                         < list.getValue().pageCount())
@@ -169,27 +156,31 @@ final class ExceptionQueue {
     }
 
     /** Stores the oldest pages. After a failure they stay queued, and storing one again has no effect. */
-    void storeBatch(Connection connection) throws SQLException {
-        List<QueuedPage> batch = pages.stream().limit(BATCH_PAGE_COUNT).toList();
+    void storeBatch(StateStore store) throws SQLException, IOException {
+        List<QueuedPage> batch = new ArrayList<>();
+        List<StateStore.PageRows> rows = new ArrayList<>();
         Set<Long> describedHashes = new HashSet<>();
-        try (PreparedStatement statement = connection.prepareStatement(STORE_PAGE)) {
-            for (QueuedPage page : batch) {
-                statement.setString(1, page.officeId());
-                statement.setString(2, relay);
-                statement.setObject(3, page.extent().id());
-                statement.setInt(4, page.extent().pageCount() - page.parts().size());
-                statement.setBoolean(5, page.last());
-                statement.setObject(6, page.parts().toArray(String[]::new));
-                OfficeSchema schema = page.schema();
-                statement.setObject(7, schema == null ? null : schema.hash(), Types.BIGINT);
-                statement.setString(
-                        8,
-                        schema != null && schema.schema() != null && describedHashes.add(schema.hash())
-                                ? Json.formatValue(TableIds.fromSchema(schema.schema()))
-                                : null);
-                statement.addBatch();
+        long byteCount = 0;
+        for (QueuedPage page : pages) {
+            if (batch.size() == BATCH_PAGE_COUNT || byteCount > BATCH_BYTES) {
+                break;
             }
-            statement.executeBatch();
+            OfficeSchema schema = page.schema();
+            batch.add(page);
+            rows.add(new StateStore.PageRows(
+                    page.officeId(),
+                    page.extent().id(),
+                    page.extent().pageCount() - page.parts().size(),
+                    page.last(),
+                    page.parts(),
+                    schema == null ? null : schema.hash(),
+                    schema != null && schema.schema() != null && describedHashes.add(schema.hash())
+                            ? TableIds.fromSchema(schema.schema())
+                            : null));
+            byteCount += page.parts().stream().mapToLong(String::length).sum();
+        }
+        if (!rows.isEmpty()) {
+            store.storePages(rows);
         }
         for (QueuedPage page : batch) {
             pages.remove();

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.PauseStore;
@@ -12,10 +14,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problems what stops deliveries, each with its fix
  * @param warnings what else needs an operator
- * @param offices every office that has a token or has connected, worst first
+ * @param offices every device of an office that has a token or has connected, worst first
  */
 public record FleetStatus(
         FleetSummary summary,
@@ -32,6 +37,7 @@ public record FleetStatus(
         List<String> problems,
         List<Warning> warnings,
         List<RelayStatus> relays,
+        List<EdgeStatus> edges,
         List<OfficeStatus> offices) {
     private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(200);
     private static final String PAUSED_PREFIX = "Delivery is paused: ";
@@ -56,9 +62,15 @@ public record FleetStatus(
         DeliveryPolicy policy;
         DeliveryPolicy effectivePolicy;
         PendingDefinition pendingDefinition;
+        Map<String, Long> officeCounts;
+        List<EdgeStatus> edges;
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             officeRows = PublishedState.readOffices(connection);
+            officeCounts = officeRows.stream()
+                    .filter(PublishedState.OfficeRow::connected)
+                    .collect(Collectors.groupingBy(office -> requireNonNull(office.relay()), Collectors.counting()));
+            edges = EdgeStatus.readEdges(connection, relayRows, officeCounts);
             policy = PauseStore.readPolicy(connection);
             pendingDefinition = PendingDefinition.findLatest(connection).orElse(null);
             effectivePolicy =
@@ -66,16 +78,15 @@ public record FleetStatus(
             warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
         }
         warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
+        edges.stream().flatMap(EdgeStatus::listWarnings).forEach(warnings::add);
         List<RelayStatus> relays = relayRows.stream()
-                .map(relay -> RelayStatus.of(
-                        relay,
-                        officeRows.stream()
-                                .filter(office ->
-                                        office.connected() && relay.address().equals(office.relay()))
-                                .count()))
+                .filter(relay -> relay.report().edge() == null)
+                .map(relay -> RelayStatus.of(relay, officeCounts.getOrDefault(relay.address(), 0L)))
                 .toList();
+        Map<String, String> refusals = new HashMap<>();
+        edges.forEach(edge -> edge.refusedOffices().forEach(name -> refusals.put(name, edge.describeRefusal(name))));
         List<OfficeStatus> offices = officeRows.stream()
-                .map(row -> OfficeStatus.of(row, status, policy.getPause(row.id())))
+                .map(row -> OfficeStatus.of(row, status, policy.getPause(row.id()), refusals))
                 .sorted(OfficeStatus.WORST_FIRST)
                 .toList();
         long deferredResumeCount = officeRows.stream()
@@ -100,6 +111,7 @@ public record FleetStatus(
                 listProblems(status, relays, offices, deferredResumeCount),
                 warnings,
                 relays,
+                edges,
                 offices);
     }
 
@@ -133,15 +145,19 @@ public record FleetStatus(
         return warnings.stream().filter(warning -> warning.kind() == kind).toList();
     }
 
-    public Optional<OfficeStatus> findOffice(String officeId) {
-        return offices.stream()
-                .filter(office -> office.office().equals(officeId))
-                .findFirst();
+    /** {@code key} is a {@link DeviceId#formatKey}. */
+    public Optional<OfficeStatus> findOffice(String key) {
+        return offices.stream().filter(office -> office.formatKey().equals(key)).findFirst();
+    }
+
+    /** Returns the edge of the current or last session of {@code office}. */
+    public Optional<EdgeStatus> findEdge(OfficeStatus office) {
+        return edges.stream().filter(edge -> edge.name().equals(office.edge())).findAny();
     }
 
     /** Returns {@link Position#NONE} for an office that has never connected. */
-    public Position getPosition(String officeId) {
-        return findOffice(officeId).map(OfficeStatus::position).orElse(Position.NONE);
+    public Position getPosition(String key) {
+        return findOffice(key).map(OfficeStatus::position).orElse(Position.NONE);
     }
 
     /** Omits the offices that fail {@code condition}. The summary still describes all. */
@@ -153,6 +169,7 @@ public record FleetStatus(
                 problems,
                 warnings,
                 relays,
+                edges,
                 offices.stream().filter(condition).toList());
     }
 
@@ -170,6 +187,9 @@ public record FleetStatus(
                         .toList(),
                 relays.stream()
                         .map(relay -> relay.detail().isEmpty() ? relay : relay.withDetail(replacement))
+                        .toList(),
+                edges.stream()
+                        .map(edge -> edge.detail().isEmpty() ? edge : edge.withDetail(replacement))
                         .toList(),
                 offices.stream()
                         .map(office -> office.redactMessages(replacement))

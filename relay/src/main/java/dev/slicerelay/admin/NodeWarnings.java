@@ -1,6 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,14 +21,18 @@ final class NodeWarnings {
         Map<Warning, List<String>> officeIds = new LinkedHashMap<>();
         for (PublishedState.OfficeRow office : offices) {
             for (Warning warning : listWarnings(office)) {
-                officeIds.computeIfAbsent(warning, _ -> new ArrayList<>()).add(office.id());
+                officeIds
+                        .computeIfAbsent(warning, _ -> new ArrayList<>())
+                        .add(DeviceId.parseKey(office.id()).toString());
             }
         }
         return Stream.concat(
                         relays.stream()
                                 .flatMap(relay -> relay.report().warnings().stream()
-                                        .filter(warning ->
-                                                relay.up() || warning.kind() == Warning.Kind.STORE_TOO_LARGE))
+                                        .filter(warning -> relay.up() || warning.kind() == Warning.Kind.STORE_TOO_LARGE)
+                                        .map(warning -> relay.report().edge() == null
+                                                ? warning
+                                                : warning.withReporter("Edge " + relay.address())))
                                 .distinct(),
                         officeIds.entrySet().stream().map(entry -> prependOffices(entry.getKey(), entry.getValue())))
                 .toList();

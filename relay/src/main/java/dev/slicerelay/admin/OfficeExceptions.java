@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.TableIds;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -25,32 +26,32 @@ public final class OfficeExceptions {
 
     private OfficeExceptions() {}
 
-    /** Passes the office id and each entry of {@code officeId}, or of every office if it is null, in bounded memory. */
-    public static void scanEntries(
-            Source source, @Nullable String officeId, BiConsumer<String, ExceptionEntry> consumer) throws SQLException {
-        scanPages(source, officeId, page -> page.entries().forEach(entry -> consumer.accept(page.officeId(), entry)));
+    /** Passes the {@link DeviceId#formatKey} and each entry of {@code key}, or of every office if it is null, in bounded memory. */
+    public static void scanEntries(Source source, @Nullable String key, BiConsumer<String, ExceptionEntry> consumer)
+            throws SQLException {
+        scanPages(source, key, page -> page.entries().forEach(entry -> consumer.accept(page.key(), entry)));
     }
 
     /**
-     * Passes each entry of {@code officeId} whose table is in {@code tables}, with its name there. The office may have an earlier
+     * Passes each entry of {@code key} whose table is in {@code tables}, with its name there. The office may have an earlier
      * schema. Returns why entries are missing, if any are.
      *
      * @param requiresCurrentList whether the list must match the office's latest report
      */
     public static Optional<String> scanRenamedEntries(
             Source source,
-            String officeId,
+            String key,
             boolean requiresCurrentList,
             TableIds tables,
             BiConsumer<String, ExceptionEntry> consumer)
             throws SQLException {
         ReportedList reported =
-                requiresCurrentList ? readReportedLists(source, officeId).get(officeId) : null;
+                requiresCurrentList ? readReportedLists(source, key).get(key) : null;
         AtomicLong listedCount = new AtomicLong();
         AtomicBoolean hasUnknownTable = new AtomicBoolean();
         Map<String, Optional<String>> currentNames = tables.mapNamesTo(tables);
         Map<String, Map<String, Optional<String>>> namesByTableIds = new HashMap<>();
-        scanPages(source, officeId, page -> {
+        scanPages(source, key, page -> {
             Map<String, Optional<String>> names = page.hasSchema() ? Map.of() : currentNames;
             if (page.tableIds() != null) {
                 names = namesByTableIds.computeIfAbsent(
@@ -67,30 +68,29 @@ public final class OfficeExceptions {
             }
         });
         if (hasUnknownTable.get()) {
-            return Optional.of("office " + officeId
+            return Optional.of("office " + DeviceId.parseKey(key)
                     + " has parked, held or retained rows under a schema that no relay has recorded");
         }
         return reported == null || reported.matchesStoredList(listedCount.get())
                 ? Optional.empty()
-                : Optional.of("office " + officeId + " has not reported all of its " + reported.entryCount()
-                        + " parked, held and retained rows");
+                : Optional.of("office " + DeviceId.parseKey(key) + " has not reported all of its "
+                        + reported.entryCount() + " parked, held and retained rows");
     }
 
     /** {@code tableIds} is the JSON of the {@link TableIds} of the office's schema, if a relay has stored it. */
     private record Page(
-            String officeId,
+            String key,
             List<ExceptionEntry> entries,
             boolean hasSchema,
             @Nullable String tableIds) {}
 
-    private static void scanPages(Source source, @Nullable String officeId, Consumer<Page> consumer)
-            throws SQLException {
+    private static void scanPages(Source source, @Nullable String key, Consumer<Page> consumer) throws SQLException {
         try (Connection connection = source.getConnection();
                 PreparedStatement statement = connection.prepareStatement(READ_EXCEPTIONS)) {
             // The driver uses a cursor only inside a transaction.
             connection.setAutoCommit(false);
             statement.setFetchSize(FETCH_PAGE_COUNT);
-            statement.setString(1, officeId);
+            statement.setString(1, key);
             try (ResultSet pages = statement.executeQuery()) {
                 while (pages.next()) {
                     consumer.accept(new Page(
@@ -112,12 +112,11 @@ public final class OfficeExceptions {
     }
 
     /** Returns what each office has reported of its exceptions. A long list reaches the source later than its count. */
-    public static Map<String, ReportedList> readReportedLists(Source source, @Nullable String officeId)
-            throws SQLException {
+    public static Map<String, ReportedList> readReportedLists(Source source, @Nullable String key) throws SQLException {
         Map<String, ReportedList> lists = new LinkedHashMap<>();
         try (Connection connection = source.getConnection()) {
             for (PublishedState.OfficeRow office : PublishedState.readOffices(connection)) {
-                if (officeId == null || officeId.equals(office.id())) {
+                if (key == null || key.equals(office.id())) {
                     lists.put(
                             office.id(),
                             new ReportedList(

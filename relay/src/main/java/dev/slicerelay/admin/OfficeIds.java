@@ -2,6 +2,8 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.control.ControlLog;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;
@@ -10,7 +12,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Converts office ids as operators type them to the text form that relays use, such as {@code 007} to {@code 7}. */
 public final class OfficeIds {
@@ -23,14 +28,17 @@ public final class OfficeIds {
     /** Throws {@link ConfigurationException} for an id that has no token, no published state and no row in the offices table. */
     public static List<String> resolveIds(Source source, List<String> officeIds) throws SQLException {
         Installation.requireInstalled(source);
+        if (officeIds.isEmpty()) {
+            return officeIds;
+        }
         Set<String> knownIds;
         try (Connection connection = source.getConnection()) {
             knownIds = Set.copyOf(Sql.queryRows(
                     connection,
                     ControlLog.open(connection)
                             .expandQuery(
-                                    "SELECT office_id FROM {entries} entry WHERE kind = 'token' UNION SELECT office_id FROM slicerelay.office_state"),
-                    row -> row.getString(1)));
+                                    "SELECT office_id FROM {entries} entry WHERE kind = 'token' AND office_id IS NOT NULL UNION SELECT office_id FROM slicerelay.office_state"),
+                    row -> DeviceId.parseKey(row.getString(1)).officeId()));
         }
         if (knownIds.containsAll(officeIds)) {
             return officeIds;
@@ -44,5 +52,56 @@ public final class OfficeIds {
                             : new TokenStore(source).resolveOfficeId(definition.getOfficesTable(), officeId));
         }
         return resolvedIds;
+    }
+
+    /**
+     * Returns the devices of {@code officeIds}, as {@link #resolveIds} resolves those: the one named {@code device} of each, or for null all
+     * that have a token. An office without a token yields those that have connected, or else the one without a name.
+     */
+    public static List<DeviceId> resolveDevices(Source source, List<String> officeIds, @Nullable String device)
+            throws SQLException {
+        if (device != null && officeIds.isEmpty()) {
+            throw new ConfigurationException("--device needs --office, because each office names its own devices");
+        }
+        List<String> resolvedIds = resolveIds(source, officeIds);
+        Map<String, List<KnownDevice>> known;
+        try (Connection connection = source.getConnection()) {
+            known = Sql.queryRows(
+                            connection,
+                            ControlLog.open(connection)
+                                    .expandQuery(Sql.getResource(OfficeIds.class, "list-devices.sql")),
+                            row -> new KnownDevice(DeviceId.parseKey(row.getString(1)), row.getBoolean(2)),
+                            resolvedIds.toArray(String[]::new),
+                            resolvedIds.toArray(String[]::new))
+                    .stream()
+                    .collect(Collectors.groupingBy(found -> found.id.officeId()));
+        }
+        return resolvedIds.stream()
+                .distinct()
+                .flatMap(officeId -> selectDevices(officeId, known.getOrDefault(officeId, List.of()), device).stream())
+                .toList();
+    }
+
+    private record KnownDevice(DeviceId id, boolean hasToken) {}
+
+    private static List<DeviceId> selectDevices(String officeId, List<KnownDevice> known, @Nullable String device) {
+        if (device != null) {
+            List<String> names = known.stream()
+                    .map(found -> found.id.device())
+                    .filter(name -> !name.isEmpty())
+                    .toList();
+            if (!names.contains(device)) {
+                throw new ConfigurationException("office " + officeId + " has no device '" + device + "'"
+                        + (names.isEmpty() ? "" : "; its devices are " + String.join(", ", names)));
+            }
+            return List.of(new DeviceId(officeId, device));
+        }
+        boolean hasToken = known.stream().anyMatch(KnownDevice::hasToken);
+        return known.isEmpty()
+                ? List.of(new DeviceId(officeId, ""))
+                : known.stream()
+                        .filter(found -> found.hasToken == hasToken)
+                        .map(KnownDevice::id)
+                        .toList();
     }
 }

@@ -1,7 +1,9 @@
 package dev.slicerelay.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.TableIds;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -11,9 +13,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What an office holds: its slice at its applied horizon, corrected by its parked, held and retained rows. */
-public record OfficeLedger(String office, long horizon, long rowCount, List<TableCounts> tables) {
+public record OfficeLedger(
+        String office,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String device,
+        long horizon,
+        long rowCount,
+        List<TableCounts> tables) {
     /** The rows that the office holds in one table, and the table's exceptions. */
     public record TableCounts(String table, long rowCount, long parkedCount, long heldCount, long retainedCount) {
         private TableCounts addException(ExceptionEntry entry) {
@@ -28,40 +36,40 @@ public record OfficeLedger(String office, long horizon, long rowCount, List<Tabl
 
     /** Corrects {@code sliceCounts}, the result of {@link RelayOperations#countLedgerRows}. */
     public static OfficeLedger read(
-            Source source, FleetStatus fleet, String officeId, Map<String, Long> sliceCounts, TableIds tableIds)
+            Source source, FleetStatus fleet, DeviceId device, Map<String, Long> sliceCounts, TableIds tableIds)
             throws SQLException {
         Map<String, TableCounts> tables = new TreeMap<>();
         sliceCounts.forEach((table, rowCount) -> tables.put(table, new TableCounts(table, rowCount, 0, 0, 0)));
         scanExceptions(
                 source,
                 fleet,
-                officeId,
+                device,
                 tableIds,
                 (table, entry) -> tables.computeIfPresent(table, (_, counts) -> counts.addException(entry)));
         return new OfficeLedger(
-                officeId,
-                fleet.getPosition(officeId).horizon(),
+                device.officeId(),
+                device.findName(),
+                fleet.getPosition(device.formatKey()).horizon(),
                 tables.values().stream().mapToLong(TableCounts::rowCount).sum(),
                 List.copyOf(tables.values()));
     }
 
     /** Passes each key that the office holds in {@code table}, a display name, to {@code consumer}. */
     public static void scanKeys(
-            Source source, FleetStatus fleet, String officeId, String table, Consumer<List<String>> consumer)
+            Source source, FleetStatus fleet, DeviceId device, String table, Consumer<List<String>> consumer)
             throws SQLException, IOException {
         Map<List<String>, ExceptionEntry.Effect> effects = new LinkedHashMap<>();
         RelayCommands commands = new RelayCommands(source, fleet);
-        scanExceptions(source, fleet, officeId, commands.listTables(), (entryTable, entry) -> {
+        scanExceptions(source, fleet, device, commands.listTables(), (entryTable, entry) -> {
             if (entryTable.equals(table)) {
                 if (ExceptionEntry.exceedsTextLength(entry.key())) {
-                    throw new IllegalStateException(
-                            "office " + officeId + " has a parked, held or retained row in table " + table
-                                    + " whose key exceeds " + ExceptionEntry.MAX_TEXT_LENGTH + " characters");
+                    throw new IllegalStateException("office " + device + " has a parked, held or retained row in table "
+                            + table + " whose key exceeds " + ExceptionEntry.MAX_TEXT_LENGTH + " characters");
                 }
                 effects.put(entry.key(), entry.effect());
             }
         });
-        commands.listLedgerKeys(officeId, fleet.getPosition(officeId), table, key -> {
+        commands.listLedgerKeys(device.formatKey(), fleet.getPosition(device.formatKey()), table, key -> {
             if (effects.remove(key) != ExceptionEntry.Effect.MISSING) {
                 consumer.accept(key);
             }
@@ -74,13 +82,14 @@ public record OfficeLedger(String office, long horizon, long rowCount, List<Tabl
     private static void scanExceptions(
             Source source,
             FleetStatus fleet,
-            String officeId,
+            DeviceId device,
             TableIds tableIds,
             BiConsumer<String, ExceptionEntry> consumer)
             throws SQLException {
-        boolean isOffline =
-                fleet.findOffice(officeId).filter(office -> !office.connected()).isPresent();
-        OfficeExceptions.scanRenamedEntries(source, officeId, isOffline, tableIds, consumer)
+        boolean isOffline = fleet.findOffice(device.formatKey())
+                .filter(office -> !office.connected())
+                .isPresent();
+        OfficeExceptions.scanRenamedEntries(source, device.formatKey(), isOffline, tableIds, consumer)
                 .ifPresent(reason -> {
                     throw new IllegalStateException(reason);
                 });

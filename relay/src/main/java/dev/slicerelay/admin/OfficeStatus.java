@@ -1,19 +1,25 @@
 package dev.slicerelay.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One office as operators see it.
  *
+ * @param device null for the tokens without a device name
  * @param running whether it is connected, or between two attempts that fail or are refused
- * @param relay the relay of the current or last session
+ * @param relay the address of the relay or edge of the current or last session
+ * @param edge the {@link EdgeStatus#name} of that edge, or null
  * @param position the newest horizon at which the office is known to hold its slice
  * @param lagMillis the age of the oldest committed change that the office lacks; an upper bound if no relay saw that commit
  * @param silenceMillis the time since the office's last message, or 0 while its heartbeats arrive
@@ -25,10 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record OfficeStatus(
         String office,
+        @Nullable String device,
         State state,
         boolean connected,
         boolean running,
         @Nullable String relay,
+        @Nullable String edge,
         Position position,
         long lagMillis,
         long silenceMillis,
@@ -72,18 +80,27 @@ public record OfficeStatus(
         REVOKED
     }
 
-    static OfficeStatus of(PublishedState.OfficeRow row, SourceStatus source, DeliveryPolicy.OfficePause pause) {
+    /** {@code refusals} describes, by {@link DeviceId#toString}, the edges that turn devices away. */
+    static OfficeStatus of(
+            PublishedState.OfficeRow row,
+            SourceStatus source,
+            DeliveryPolicy.OfficePause pause,
+            Map<String, String> refusals) {
+        DeviceId id = DeviceId.parseKey(row.id());
+        String relay = row.relay();
         SessionReport report = row.report();
         Position position = report.resolvePosition();
         long unobservedMillis = row.isRunning() ? 0 : row.ageMillis();
         boolean behind = source.pendingChanges() || !position.equals(source.latestHorizon());
         long lagMillis = row.connected() ? report.lagMillis() : row.extrapolateLagMillis();
         return new OfficeStatus(
-                row.id(),
+                id.officeId(),
+                id.findName(),
                 classifyOffice(row, source, behind, pause.paused()),
                 row.connected(),
                 row.isRunning(),
-                row.relay(),
+                relay == null ? null : relay.substring(relay.lastIndexOf('@') + 1),
+                relay != null && relay.contains("@") ? relay : null,
                 position,
                 behind ? lagMillis : 0,
                 report.silenceMillis() + unobservedMillis,
@@ -95,11 +112,20 @@ public record OfficeStatus(
                 report.sentRowCount(),
                 report.expectedRowCount(),
                 report.repairedRowCount(),
-                report.error(),
+                row.isRunning() ? report.error() : refusals.getOrDefault(id.toString(), report.error()),
                 row.hasToken() ? pause.describePause() : "",
                 NodeWarnings.listWarnings(row),
                 report.version(),
                 report.platform());
+    }
+
+    public DeviceId toDeviceId() {
+        return new DeviceId(office, requireNonNullElse(device, ""));
+    }
+
+    /** See {@link DeviceId#formatKey}. */
+    public String formatKey() {
+        return toDeviceId().formatKey();
     }
 
     public long countExceptions() {
@@ -118,10 +144,12 @@ public record OfficeStatus(
     OfficeStatus redactMessages(String replacement) {
         return new OfficeStatus(
                 office,
+                device,
                 state,
                 connected,
                 running,
                 relay,
+                edge,
                 position,
                 lagMillis,
                 silenceMillis,

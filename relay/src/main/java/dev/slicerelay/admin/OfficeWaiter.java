@@ -7,6 +7,7 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -23,7 +24,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Waits until offices have applied everything that committed before the call. It connects only to the source. */
+/** Waits until offices have applied everything that committed before the call. It connects only to the source. An office id
+ * here is a {@link DeviceId#formatKey}, so each device counts as an office.
+ */
 public final class OfficeWaiter {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -69,7 +72,23 @@ public final class OfficeWaiter {
             List<String> pending,
             List<String> skipped,
             List<String> paused,
-            @Nullable PendingDefinition pendingDefinition) {}
+            @Nullable PendingDefinition pendingDefinition) {
+        /** Returns this outcome with the {@link DeviceId#toString} of each device in place of its key. */
+        public Outcome formatNames() {
+            return new Outcome(
+                    complete,
+                    horizon,
+                    formatNames(applied),
+                    formatNames(pending),
+                    formatNames(skipped),
+                    formatNames(paused),
+                    pendingDefinition);
+        }
+
+        private static List<String> formatNames(List<String> keys) {
+            return keys.stream().map(key -> DeviceId.parseKey(key).toString()).toList();
+        }
+    }
 
     private OfficeWaiter(Source source, Position target, List<String> officeIds, boolean includesOffline) {
         this.source = source;

@@ -33,6 +33,11 @@ record ProcessHistory(List<Long> processIds, long conflictMicros) {
         return new ProcessHistory(List.copyOf(ids), returned ? nowMicros : conflictMicros);
     }
 
+    ProcessHistory applyLimits() {
+        return new ProcessHistory(
+                List.copyOf(processIds.subList(0, Math.min(processIds.size(), MAX_PROCESS_COUNT))), conflictMicros);
+    }
+
     boolean hasRecentConflict(long nowMicros) {
         return Math.abs(nowMicros - conflictMicros) < CONFLICT_TIMEOUT_MICROS;
     }

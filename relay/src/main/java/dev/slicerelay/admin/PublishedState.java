@@ -15,12 +15,14 @@ final class PublishedState {
     private static final String READ_RELAYS = loadQuery("read-relays.sql");
     private static final String READ_OFFICES = loadQuery("read-offices.sql");
 
+    private static final String READ_SESSIONS = loadQuery("read-sessions.sql");
+
     private PublishedState() {}
 
     record RelayRow(String address, RelayReport report, boolean up, boolean stopped) {}
 
     /**
-     * An office that has a token or has connected.
+     * A device of an office that has a token or has connected. Its {@code id} is a {@link dev.slicerelay.protocol.DeviceId#formatKey}.
      *
      * @param suspended whether all of its tokens are suspended or paused
      * @param duplicated whether several processes use the office's id
@@ -91,6 +93,14 @@ final class PublishedState {
                 connection, ControlLog.open(connection).expandQuery(READ_OFFICES), PublishedState::mapOffice, ids, ids);
     }
 
+    /** Returns the latest session of each of {@code keys} that has had one. It reads no token, so the rows claim to have none. */
+    static List<OfficeRow> readSessions(Connection connection, Set<String> keys) throws SQLException {
+        return keys.isEmpty()
+                ? List.of()
+                : Sql.queryRows(
+                        connection, READ_SESSIONS, PublishedState::mapOffice, (Object) keys.toArray(String[]::new));
+    }
+
     private static OfficeRow mapOffice(ResultSet row) throws SQLException {
         String json = row.getString("report");
         SessionReport report = json == null ? SessionReport.NONE : Json.parseValue(json, SessionReport.class);
@@ -102,7 +112,8 @@ final class PublishedState {
                 row.getBoolean("interrupted"),
                 row.getBoolean("has_token"),
                 row.getBoolean("is_suspended"),
-                row.getLong("established_count") > 1 || report.processes().hasRecentConflict(row.getLong("now_micros")),
+                row.getLong("established_count") > 1
+                        || (json != null && report.processes().hasRecentConflict(row.getLong("now_micros"))),
                 row.getLong("connected_micros"),
                 row.getLong("age_millis"),
                 row.getLong(report.upToDate() ? "untracked_millis" : "report_age_millis"));

@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.TableIds;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;
@@ -17,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,47 +40,59 @@ public final class RelayCommands {
     private final AdminClient client;
     private final FleetStatus fleet;
 
+    /** The relay that takes a request, and the name of the edge that it passes it to, if any. */
+    private record Route(String relay, @Nullable String edge) {
+        static Route toEdge(EdgeStatus edge) {
+            return new Route(edge.centralRelay(), edge.name());
+        }
+    }
+
     public RelayCommands(Source source, FleetStatus fleet) throws SQLException {
         client = new AdminClient(new SecurityStore(source).readSettings());
         this.source = source;
         this.fleet = fleet;
     }
 
-    /** Asks {@code officeId}, or every connected office if it is null, to retry. Returns the ids of those asked. */
-    public List<String> retryParked(@Nullable String officeId) throws IOException {
-        if (officeId != null) {
-            return List.of(requestFromOffice(officeId, new CommandRequest.Retry(officeId), String[].class));
+    /** Asks the device with {@code key}, or every connected one if it is null, to retry. Returns the keys of those asked. */
+    public List<String> retryParked(@Nullable String key) throws IOException {
+        if (key != null) {
+            return List.of(requestFromOffice(key, edge -> new CommandRequest.Retry(key, edge), String[].class));
         }
-        List<String> officeIds = new ArrayList<>();
-        for (String relay : listReadyRelays()) {
-            officeIds.addAll(List.of(requestValue(List.of(relay), new CommandRequest.Retry(officeId), String[].class)));
+        List<Route> routes = new ArrayList<>(
+                listReadyRelays().stream().map(relay -> new Route(relay, null)).toList());
+        fleet.edges().stream()
+                .filter(edge -> edge.officeCount() > 0)
+                .map(Route::toEdge)
+                .forEach(routes::add);
+        List<String> keys = new ArrayList<>();
+        for (Route route : routes) {
+            keys.addAll(List.of(
+                    requestValue(List.of(route.relay), new CommandRequest.Retry(null, route.edge), String[].class)));
         }
-        return officeIds;
+        return keys;
     }
 
-    public RowStatus explainRow(String officeId, String table, List<String> key) throws IOException {
-        return requestValue(listReadyRelays(), new CommandRequest.Explain(officeId, table, key), RowStatus.class);
+    public RowStatus explainRow(String key, String table, List<String> rowKey) throws IOException {
+        return requestValue(listReadyRelays(), new CommandRequest.Explain(key, table, rowKey), RowStatus.class);
     }
 
-    public RelayOperations.Verification verifyOffice(String officeId, boolean repair) throws IOException {
+    public RelayOperations.Verification verifyOffice(String key, boolean repair) throws IOException {
         return requestFromOffice(
-                officeId, new CommandRequest.Verify(officeId, repair), RelayOperations.Verification.class);
+                key, edge -> new CommandRequest.Verify(key, repair, edge), RelayOperations.Verification.class);
     }
 
-    /** See {@link RelayOperations#findLostRows}. It asks every running relay, since a refused office connects to any of them. */
-    public List<RelayOperations.Difference> findLostRows(String officeId) throws IOException {
+    /** See {@link SessionHost#findLostRows}. It asks every running relay, and the edges like the office's last, since a refused office connects to any of them. */
+    public List<RelayOperations.Difference> findLostRows(String key) throws IOException {
         List<Callable<List<RelayOperations.Difference>>> requests = new ArrayList<>();
-        for (RelayStatus relay : fleet.relays()) {
-            if (relay.state() == RelayStatus.State.READY || relay.state() == RelayStatus.State.NOT_READY) {
-                requests.add(() -> {
-                    List<RelayOperations.Difference> rows = new ArrayList<>();
-                    sendRequest(
-                            List.of(relay.address()),
-                            new CommandRequest.FindLostRows(officeId),
-                            part -> rows.addAll(List.of(Json.parseValue(part, RelayOperations.Difference[].class))));
-                    return rows;
-                });
-            }
+        for (Route route : listPossibleRoutes(key)) {
+            requests.add(() -> {
+                List<RelayOperations.Difference> rows = new ArrayList<>();
+                sendRequest(
+                        List.of(route.relay),
+                        new CommandRequest.FindLostRows(key, route.edge),
+                        part -> rows.addAll(List.of(Json.parseValue(part, RelayOperations.Difference[].class))));
+                return rows;
+            });
         }
         if (requests.isEmpty()) {
             throw new IOException("this command needs a running relay, and there is none");
@@ -88,7 +104,7 @@ public final class RelayCommands {
             throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new IOException("interrupted while comparing office " + officeId, e);
+            throw new IOException("interrupted while comparing office " + DeviceId.parseKey(key), e);
         }
     }
 
@@ -97,26 +113,39 @@ public final class RelayCommands {
     }
 
     /** See {@link RelayOperations#countLedgerRows}. */
-    public Map<String, Long> countLedgerRows(String officeId, Position position) throws IOException {
+    public Map<String, Long> countLedgerRows(String key, Position position) throws IOException {
         Map<String, Long> counts = new LinkedHashMap<>();
         for (CommandRequest.TableCount count : requestValue(
-                listReadyRelays(),
-                new CommandRequest.CountRows(officeId, position),
-                CommandRequest.TableCount[].class)) {
+                listReadyRelays(), new CommandRequest.CountRows(key, position), CommandRequest.TableCount[].class)) {
             counts.put(count.table(), count.rowCount());
         }
         return counts;
     }
 
     /** See {@link RelayOperations#listLedgerKeys}. */
-    public void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer)
+    public void listLedgerKeys(String key, Position position, String table, Consumer<List<String>> consumer)
             throws IOException {
         sendRequest(
                 listReadyRelays(),
-                new CommandRequest.ListKeys(officeId, position, table),
+                new CommandRequest.ListKeys(key, position, table),
                 part -> Stream.of(Json.parseValue(part, String[][].class))
                         .map(List::of)
                         .forEach(consumer));
+    }
+
+    private List<Route> listPossibleRoutes(String key) {
+        Set<RelayStatus.State> running = Set.of(RelayStatus.State.READY, RelayStatus.State.NOT_READY);
+        Optional<String> lastScope =
+                fleet.findOffice(key).flatMap(fleet::findEdge).map(EdgeStatus::describeScope);
+        return Stream.concat(
+                        fleet.relays().stream()
+                                .filter(relay -> running.contains(relay.state()))
+                                .map(relay -> new Route(relay.address(), null)),
+                        fleet.edges().stream()
+                                .filter(edge -> running.contains(edge.state())
+                                        && lastScope.equals(Optional.of(edge.describeScope())))
+                                .map(Route::toEdge))
+                .toList();
     }
 
     private List<String> listReadyRelays() throws IOException {
@@ -130,17 +159,18 @@ public final class RelayCommands {
         return relays;
     }
 
-    /** Sends {@code request} to the office's relay, and follows the office if it moves meanwhile. */
-    private <T> T requestFromOffice(String officeId, CommandRequest request, Class<T> type) throws IOException {
-        String relay = getConnectedRelay(fleet, officeId);
+    /** Sends the {@code request} for the office's edge, or for null, to the office's relay, and follows the office if it moves meanwhile. */
+    private <T> T requestFromOffice(String key, Function<@Nullable String, CommandRequest> request, Class<T> type)
+            throws IOException {
+        Route route = getRoute(fleet, key);
         for (int attempt = 1; ; attempt++) {
             try {
-                return requestValue(List.of(relay), request, type);
+                return requestValue(List.of(route.relay), request.apply(route.edge), type);
             } catch (IOException e) {
                 if (attempt == MAX_OFFICE_ATTEMPT_COUNT) {
                     throw e;
                 }
-                relay = getConnectedRelay(rereadFleet(), officeId);
+                route = getRoute(rereadFleet(), key);
             }
         }
     }
@@ -157,21 +187,23 @@ public final class RelayCommands {
         }
     }
 
-    private static String getConnectedRelay(FleetStatus fleet, String officeId) throws IOException {
-        OfficeStatus office = fleet.findOffice(officeId)
+    private static Route getRoute(FleetStatus fleet, String key) throws IOException {
+        DeviceId device = DeviceId.parseKey(key);
+        OfficeStatus office = fleet.findOffice(key)
                 .filter(OfficeStatus::running)
                 .orElseThrow(() -> new IOException(
-                        "office " + officeId + " is not connected to a relay; 'slicerelay status' shows its state"));
+                        "office " + device + " is not connected to a relay; 'slicerelay status' shows its state"));
         if (office.state() == OfficeStatus.State.DUPLICATED) {
-            throw new IOException("office " + officeId + " is duplicated: several processes use its id");
+            throw new IOException("office " + device + " is duplicated: several processes use its id");
         } else if (office.state() == OfficeStatus.State.SUSPENDED) {
-            throw new IOException(
-                    "office " + officeId + " has only suspended tokens; 'slicerelay status' names the fix");
+            throw new IOException("office " + device + " has only suspended tokens; 'slicerelay status' names the fix");
         } else if (!office.connected()) {
-            throw new IOException("office " + officeId + " cannot apply deliveries: "
+            throw new IOException("office " + device + " cannot apply deliveries: "
                     + (office.error().isEmpty() ? "'slicerelay status' shows why" : office.error()));
         }
-        return Objects.requireNonNull(office.relay());
+        return fleet.findEdge(office)
+                .map(Route::toEdge)
+                .orElseGet(() -> new Route(Objects.requireNonNull(office.relay()), null));
     }
 
     private <T> T requestValue(List<String> relays, CommandRequest request, Class<T> type) throws IOException {

@@ -1,17 +1,17 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.delivery.ConfirmedPosition;
-import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.delivery.AuditResult;
+import dev.slicerelay.ledger.compare.DifferenceReport;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.TableIds;
-import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
+import dev.slicerelay.protocol.Operation;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What operators can ask of a running relay. Thread-safe; the methods that read rows block. */
-public interface RelayOperations {
+public interface RelayOperations extends NodeOperations, SessionHost {
     /**
      * The state of the relay.
      *
@@ -30,9 +30,9 @@ public interface RelayOperations {
         MISSING,
         EXTRA,
         CHANGED,
-        /** The slice lacks the whole table. Only {@link #findLostRows} reports it, with an empty key. */
+        /** The slice lacks the whole table. Only {@link SessionHost#findLostRows} reports it, with an empty key. */
         EXTRA_TABLE,
-        /** The slice lacks a column. Only {@link #findLostRows} reports it, with the column's name as the key. */
+        /** The slice lacks a column. Only {@link SessionHost#findLostRows} reports it, with the column's name as the key. */
         EXTRA_COLUMN
     }
 
@@ -40,46 +40,45 @@ public interface RelayOperations {
     record Difference(String table, List<String> key, DifferenceKind kind, boolean inRelay) {}
 
     /** The result of a verification, with at most the first 1,000 of {@code differenceCount} differences. */
-    record Verification(long rowCount, long differenceCount, List<Difference> differences, boolean repaired) {}
+    record Verification(long rowCount, long differenceCount, List<Difference> differences, boolean repaired) {
+        public static Verification fromAudit(AuditResult audit) {
+            return new Verification(
+                    audit.officeRowCount(),
+                    audit.differences().getDifferenceCount(),
+                    listDifferences(audit.differences(), Operation.INSERT, false),
+                    false);
+        }
 
-    RelayState getState();
-
-    List<SessionStatus> listSessions();
-
-    /** Returns the warnings that only a relay can detect. It is called several times a second, and must not block. */
-    default List<Warning> listWarnings() {
-        return List.of();
+        /** Returns the rows of {@code report}, in which {@code missingOperation} repairs a row that the compared node lacks. */
+        public static List<Difference> listDifferences(
+                DifferenceReport report, Operation missingOperation, boolean inRelay) {
+            return report.getSamples().stream()
+                    .map(sample -> new Difference(
+                            sample.table(),
+                            sample.key(),
+                            sample.operation() == Operation.UPDATE
+                                    ? DifferenceKind.CHANGED
+                                    : sample.operation() == missingOperation
+                                            ? DifferenceKind.MISSING
+                                            : DifferenceKind.EXTRA,
+                            inRelay))
+                    .toList();
+        }
     }
-
-    /** Returns the relay's latest horizon, and when it last included every committed change. */
-    Optional<ConfirmedPosition> findConfirmedPosition();
-
-    /** Returns the latest horizon at which the office's slice is known to be as at {@code position}. Never blocks. */
-    Position skipUnrelatedHorizons(String officeId, Position position);
-
-    /** Asks a connected office to retry now. Returns false if it is not connected to this relay. */
-    boolean retryParked(String officeId);
-
-    /** Makes the office send its exception list again, if it is connected to this relay. */
-    default void requestExceptionList(String officeId) {}
 
     /** Returns the tables of the relay's schema. */
     TableIds listTables();
 
     /** Counts the office's slice by table display name, at its position if this relay can, else at the latest horizon. */
-    Map<String, Long> countLedgerRows(String officeId, Position position);
+    Map<String, Long> countLedgerRows(DeviceId device, Position position);
 
     /** Lists the keys that {@link #countLedgerRows} counts, each as its values in PostgreSQL's text form. */
-    void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer);
+    void listLedgerKeys(DeviceId device, Position position, String table, Consumer<List<String>> consumer);
 
-    RowStatus explainRow(String officeId, String table, List<String> key);
+    RowStatus explainRow(DeviceId device, String table, List<String> key);
 
-    /** Compares a connected office with this relay, and this relay with the source. */
-    Verification verifyOffice(String officeId, boolean repair);
-
-    /**
-     * Waits for the office's next connection, and reports the tables, columns and rows that it holds and its slice at the source lacks or has in
-     * another version. It changes neither side. {@code parts} may throw to cancel the search.
-     */
-    void findLostRows(String officeId, Consumer<List<Difference>> parts);
+    /** Returns the edge with the {@link EdgeStatus#name}, which follows this relay directly or through another. */
+    default SessionHost getEdge(String edgeName) {
+        throw new IllegalStateException("this relay serves no edges");
+    }
 }

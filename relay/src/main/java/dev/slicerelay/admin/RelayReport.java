@@ -1,5 +1,8 @@
 package dev.slicerelay.admin;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -31,7 +34,8 @@ record RelayReport(
 
         boolean recentlyReady,
         @Nullable String version,
-        @Nullable String platform) {
+        @Nullable String platform,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EdgeReport edge) {
     /** Creates the report of this program. */
     RelayReport(
             RelayOperations.RelayState state,
@@ -48,7 +52,23 @@ record RelayReport(
                 warnings,
                 recentlyReady,
                 Release.VERSION,
-                Release.PLATFORM);
+                Release.PLATFORM,
+                null);
+    }
+
+    /** Returns this report of an edge, as a central relay stores it. It throws if the edge has left out a value. */
+    RelayReport completeForEdge(long newLagMillis, EdgeReport newEdge) {
+        requireNonNull(state.position());
+        return new RelayReport(
+                state.withDetail(SessionReport.truncateText(state.detail())),
+                newLagMillis,
+                changesPerSecond,
+                deliveredRowsPerSecond,
+                SessionReport.truncateWarnings(warnings),
+                recentlyReady,
+                SessionReport.normalizeName(version),
+                SessionReport.normalizeName(platform),
+                newEdge);
     }
 
     /** The highest format of the source that this relay can use. {@code init} reads it from the stored report. */

@@ -1,8 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.model.Warning;
-import dev.slicerelay.source.Sql;
-import java.sql.Connection;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -10,11 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One relay's row of {@code relay_state}, and when it is due to be written. Not thread-safe. */
 final class RelayTable {
-    private static final String STORE_RELAY = Sql.getResource(RelayTable.class, "store-relay.sql");
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private final String relay;
     private final DeliveryStatistics statistics;
     private @Nullable StoredRelay storedRelay;
 
@@ -23,8 +20,7 @@ final class RelayTable {
 
     private record StoredRelay(RelayReport report, long deliveredRowCount, long nanos) {}
 
-    RelayTable(String relay, DeliveryStatistics statistics) {
-        this.relay = relay;
+    RelayTable(DeliveryStatistics statistics) {
         this.statistics = statistics;
     }
 
@@ -37,13 +33,13 @@ final class RelayTable {
     }
 
     void storeRelayIfDue(
-            Connection connection,
+            StateStore store,
             RelayOperations.RelayState state,
             List<Warning> warnings,
             long lagMillis,
             long awaitedHorizon,
             boolean running)
-            throws SQLException {
+            throws SQLException, IOException {
         long nanos = System.nanoTime();
         long deliveredRowCount = statistics.getRowCount();
         if (storedRelay == null || !state.ready()) {
@@ -68,7 +64,7 @@ final class RelayTable {
                 return;
             }
         }
-        Sql.executeUpdate(connection, STORE_RELAY, relay, Json.formatValue(report), running);
+        store.storeRelay(report, running);
         storedRelay = new StoredRelay(report, deliveredRowCount, nanos);
     }
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -110,10 +112,7 @@ record SessionReport(
                 status.expectedRowCount(),
                 status.repairedRowCount(),
                 truncateText(report.error()),
-                report.warnings().stream()
-                        .limit(MAX_WARNING_COUNT)
-                        .map(warning -> new Warning(warning.kind(), truncateText(warning.text())))
-                        .toList(),
+                truncateWarnings(report.warnings()),
                 status.phase() == SessionStatus.Phase.NEEDS_UPGRADE
                         ? 0
                         : status.peer().protocolVersion(),
@@ -123,11 +122,44 @@ record SessionReport(
     }
 
     /** An office chooses {@code name} freely. */
-    private static @Nullable String normalizeName(String name) {
-        return NAME_PATTERN.matcher(name).matches() ? name : null;
+    static @Nullable String normalizeName(@Nullable String name) {
+        return name != null && NAME_PATTERN.matcher(name).matches() ? name : null;
     }
 
-    private static String truncateText(String text) {
+    static List<Warning> truncateWarnings(List<Warning> warnings) {
+        return warnings.stream()
+                .limit(MAX_WARNING_COUNT)
+                .map(warning -> new Warning(warning.kind(), truncateText(warning.text())))
+                .toList();
+    }
+
+    /** Returns this report of an edge with the limits of {@link #of}. It throws if the edge has left out a value. */
+    SessionReport applyLimits() {
+        return new SessionReport(
+                requireNonNull(phase),
+                requireNonNull(applied),
+                requireNonNull(current),
+                lagMillis,
+                upToDate,
+                silenceMillis,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                listedCount,
+                listId,
+                sentRowCount,
+                expectedRowCount,
+                repairedRowCount,
+                truncateText(error),
+                truncateWarnings(warnings),
+                protocolVersion,
+                normalizeName(version),
+                normalizeName(platform),
+                processes.applyLimits());
+    }
+
+    static String truncateText(String text) {
         return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH));
     }
 
@@ -180,7 +212,18 @@ record SessionReport(
                 status.report().error(),
                 warnings);
         return new SessionStatus(
-                status.officeId(), status.processId(), status.peer(), status.phase(), report, current, 0, 0, 0, 0, 0);
+                status.officeId(),
+                status.device(),
+                status.processId(),
+                status.peer(),
+                status.phase(),
+                report,
+                current,
+                0,
+                0,
+                0,
+                0,
+                0);
     }
 
     /** Returns the newest position that describes the office's rows. */

@@ -2,10 +2,9 @@ package dev.slicerelay.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.capture.Installation;
 import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.source.Sql;
-import java.sql.Connection;
+import dev.slicerelay.model.Position;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +16,6 @@ import java.util.stream.Collectors;
 
 /** One relay's rows of {@code office_state}, and which of them are due to be written. Not thread-safe. */
 final class SessionTable {
-    private static final String STORE_OFFICES = Sql.getResource(SessionTable.class, "store-offices.sql");
     private static final long MIN_PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Routine progress costs the source 100 row updates a second, as long as that keeps it within the interval below. */
@@ -28,7 +26,6 @@ final class SessionTable {
     /** It never costs more than 1,000 a second. */
     private static final long MIN_PROGRESS_INTERVAL_PER_OFFICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final String relay;
     private final ExceptionQueue exceptions;
     private final ConfirmationLog confirmations = new ConfirmationLog();
     private final Map<String, TrackedSession> sessions = new HashMap<>();
@@ -37,41 +34,35 @@ final class SessionTable {
     /** The status of a session at the {@link System#nanoTime} {@code nanos}. */
     record Observation(SessionStatus status, long nanos) {}
 
-    SessionTable(String relay, ExceptionQueue exceptions) {
-        this.relay = relay;
+    SessionTable(ExceptionQueue exceptions) {
         this.exceptions = exceptions;
     }
 
-    /** Closes and takes over the rows that an earlier process or connection of this relay left. */
-    void restoreSessions(Connection connection, SourceClock clock) throws SQLException {
-        Sql.executeUpdate(connection, Sql.getResource(SessionTable.class, "close-sessions.sql"), relay);
-        for (PublishedState.OfficeRow row : PublishedState.readOffices(connection)) {
-            if (relay.equals(row.relay())) {
-                sessions.computeIfAbsent(row.id(), _ -> TrackedSession.restore(row, clock));
-            }
-        }
+    /** Takes over the closed {@code rows} that an earlier process or connection of this relay left. */
+    void restoreSessions(List<PublishedState.OfficeRow> rows, SourceClock clock) {
+        rows.forEach(row -> sessions.computeIfAbsent(row.id(), _ -> TrackedSession.restore(row, clock)));
         markAllUnstored();
     }
 
     /** Records the final status of sessions. */
-    void closeSessions(Connection connection, List<Observation> closed, SourceClock clock, boolean byRelay)
-            throws SQLException {
+    void closeSessions(StateStore store, List<Observation> closed, SourceClock clock, boolean byRelay)
+            throws SQLException, IOException {
         // The end of a session can be reported after the start of the one that replaced it.
         List<Observation> latest = closed.stream()
                 .filter(observation -> {
-                    TrackedSession session = sessions.get(observation.status().officeId());
+                    TrackedSession session = sessions.get(observation.status().getKey());
                     return session == null || !session.isConnected() || session.isContinuedBy(observation.status());
                 })
                 .toList();
-        recordObservations(connection, latest, clock).forEach(session -> session.markClosed(byRelay));
+        recordObservations(store, latest, clock).forEach(session -> session.markClosed(byRelay));
     }
 
     /** Records the status of the {@code open} sessions, and closes all others. */
-    void updateSessions(Connection connection, List<SessionStatus> open, SourceClock clock, boolean byRelay)
-            throws SQLException {
+    void updateSessions(StateStore store, List<SessionStatus> open, SourceClock clock, boolean byRelay)
+            throws SQLException, IOException {
         long nanos = System.nanoTime();
         var _ = recordObservations(
-                connection,
+                store,
                 open.stream().map(status -> new Observation(status, nanos)).toList(),
                 clock);
         for (TrackedSession session : sessions.values()) {
@@ -86,8 +77,8 @@ final class SessionTable {
     }
 
     /** Brings each office's lag up to date, and writes the due rows in one statement. */
-    void storeDueSessions(Connection connection, RelayOperations operations, long awaitedHorizon, SourceClock clock)
-            throws SQLException {
+    void storeDueSessions(StateStore store, NodeOperations operations, long awaitedHorizon, SourceClock clock)
+            throws SQLException, IOException {
         operations.findConfirmedPosition().ifPresent(confirmations::addConfirmation);
         sessions.values().forEach(session -> session.updateLag(confirmations, clock, operations));
         long changeCount = operations.getState().changeCount();
@@ -103,23 +94,15 @@ final class SessionTable {
         if (due.isEmpty()) {
             return;
         }
-        Sql.executeUpdate(
-                connection,
-                STORE_OFFICES,
-                relay,
-                due.stream().map(TrackedSession::getOfficeId).toArray(String[]::new),
-                due.stream()
-                        .map(session -> Json.formatValue(session.getReport()))
-                        .toArray(String[]::new),
-                due.stream().map(TrackedSession::isConnected).toArray(Boolean[]::new),
-                due.stream().map(TrackedSession::isInterrupted).toArray(Boolean[]::new),
-                due.stream()
-                        .map(session -> session.getReport().silenceMillis() > 0)
-                        .toArray(Boolean[]::new),
-                due.stream().mapToLong(TrackedSession::getConnectedMicros).toArray(),
-                due.stream()
-                        .mapToLong(session -> clock.toMicros(session.getSeenNanos()))
-                        .toArray());
+        store.storeSessions(due.stream()
+                .map(session -> new StateStore.SessionRow(
+                        session.getKey(),
+                        session.getReport(),
+                        session.isConnected(),
+                        session.isInterrupted(),
+                        session.getConnectedMicros(),
+                        clock.toMicros(session.getSeenNanos())))
+                .toList());
         due.forEach(TrackedSession::markStored);
     }
 
@@ -142,8 +125,8 @@ final class SessionTable {
     }
 
     /** Returns the sessions that {@code observations} have opened or updated. */
-    private List<TrackedSession> recordObservations(
-            Connection connection, List<Observation> observations, SourceClock clock) throws SQLException {
+    private List<TrackedSession> recordObservations(StateStore store, List<Observation> observations, SourceClock clock)
+            throws SQLException, IOException {
         // A relay that has not admitted an office knows less about it than its previous relay does.
         List<Observation> informative = observations.stream()
                 .filter(observation -> observation.status().phase() != SessionStatus.Phase.CONNECTING
@@ -151,33 +134,28 @@ final class SessionTable {
                 .toList();
         Map<String, Observation> opened = informative.stream()
                 .filter(observation -> !isTracked(observation.status()))
-                .collect(Collectors.toMap(observation -> observation.status().officeId(), observation -> observation));
+                .collect(Collectors.toMap(observation -> observation.status().getKey(), observation -> observation));
         if (!opened.isEmpty()) {
-            Installation.recordLostLineages(
-                    connection,
-                    opened.values().stream()
-                            .map(observation -> observation.status().report().position())
-                            .toList());
-            Map<String, PublishedState.OfficeRow> previousRows =
-                    PublishedState.readOffices(connection, opened.keySet()).stream()
-                            .filter(row -> row.relay() != null)
-                            .collect(Collectors.toMap(PublishedState.OfficeRow::id, row -> row));
-            opened.forEach((officeId, observation) -> sessions.put(
-                    officeId,
-                    TrackedSession.open(observation.status(), observation.nanos(), previousRows.get(officeId), clock)));
+            Map<String, Position> positions = new HashMap<>();
+            opened.forEach((key, observation) ->
+                    positions.put(key, observation.status().report().position()));
+            Map<String, PublishedState.OfficeRow> previousRows = store.beginSessions(positions).stream()
+                    .collect(Collectors.toMap(PublishedState.OfficeRow::id, row -> row));
+            opened.forEach((key, observation) -> sessions.put(
+                    key, TrackedSession.open(observation.status(), observation.nanos(), previousRows.get(key), clock)));
         }
         List<TrackedSession> updated = new ArrayList<>();
         for (Observation observation : informative) {
-            String officeId = observation.status().officeId();
-            TrackedSession session = requireNonNull(sessions.get(officeId));
-            session.updateStatus(observation.status(), exceptions.getStoredList(officeId), observation.nanos());
+            String key = observation.status().getKey();
+            TrackedSession session = requireNonNull(sessions.get(key));
+            session.updateStatus(observation.status(), exceptions.getStoredList(key), observation.nanos());
             updated.add(session);
         }
         return updated;
     }
 
     private boolean isTracked(SessionStatus status) {
-        TrackedSession session = sessions.get(status.officeId());
+        TrackedSession session = sessions.get(status.getKey());
         return session != null && session.isContinuedBy(status);
     }
 }

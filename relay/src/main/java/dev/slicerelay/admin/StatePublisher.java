@@ -2,16 +2,15 @@ package dev.slicerelay.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import java.io.IOException;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,12 +27,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Publishes the state of one relay and its offices to the source, where {@link FleetStatus} reads it. One thread writes
+ * Publishes the state of one relay or edge, and of its offices, to the source, where {@link FleetStatus} reads it. One thread writes
  * in batches and in autocommit mode, so a paused relay holds no lock. An idle relay updates one row every 10 seconds.
  */
 public final class StatePublisher implements SessionObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StatePublisher.class);
-    private static final String POLL_SOURCE = Sql.getResource(StatePublisher.class, "poll-source.sql");
     private static final long POLL_INTERVAL_MILLIS = 200;
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
 
@@ -42,22 +40,20 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
 
     private static final long RETRY_INTERVAL_MILLIS = 1_000;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
-    private static final int NETWORK_TIMEOUT_MILLIS = 10_000;
 
-    private final Source source;
-    private final String relay;
-    private final ExceptionQueue exceptions;
+    private final StateStore.Opener opener;
+    private final ExceptionQueue exceptions = new ExceptionQueue();
     private final DeliveryStatistics statistics = new DeliveryStatistics();
     private final Map<String, SessionTable.Observation> closedSessions = new ConcurrentHashMap<>();
-    private final Map<String, RefusedRemoval> refusedRemovals = new ConcurrentHashMap<>();
+    private final Map<String, StateStore.RefusedRemoval> refusedRemovals = new ConcurrentHashMap<>();
     private final Semaphore wakeup = new Semaphore(0);
     private volatile boolean stopping;
     private volatile boolean closed;
     private volatile @Nullable Thread thread;
 
     // Owned by the publisher's thread.
-    private final SessionTable sessions;
-    private final RelayTable relayTable;
+    private final SessionTable sessions = new SessionTable(exceptions);
+    private final RelayTable relayTable = new RelayTable(statistics);
 
     /** When each office's exception list was found to be lost. */
     private final Map<String, Long> lostListNanos = new HashMap<>();
@@ -70,17 +66,16 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         void onPoll(Connection connection) throws SQLException;
     }
 
-    private record RefusedRemoval(Position position, long targetHorizon, String description) {}
-
-    private record SourcePoll(SourceClock clock, long awaitedHorizon, long relayLagMillis) {}
-
     /** Creates the publisher of the relay that commands reach at {@code advertised}. */
     public StatePublisher(Source source, Endpoint advertised) {
-        this.source = source;
-        relay = advertised.toString();
-        exceptions = new ExceptionQueue(relay);
-        sessions = new SessionTable(relay, exceptions);
-        relayTable = new RelayTable(relay, statistics);
+        opener = work -> SourceStateStore.runWithConnection(
+                source,
+                connection -> work.runWork(new SourceStateStore(connection, advertised.toString(), pollListener)));
+    }
+
+    /** Creates the publisher of an edge. */
+    public StatePublisher(ParentStateStore parent) {
+        opener = parent::runWithStore;
     }
 
     /** Deletes the published state that a copy of the source has of the original's relays and offices. */
@@ -95,7 +90,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         pollListener = listener;
     }
 
-    public void start(RelayOperations operations) {
+    public void start(NodeOperations operations) {
         thread = Thread.ofPlatform().name("state-publisher").daemon().start(() -> runPublisher(operations));
     }
 
@@ -104,15 +99,15 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> storeExceptions(String officeId, Message.ExceptionPage page) {
-        CompletableFuture<Void> stored = exceptions.addPage(officeId, page);
+    public CompletableFuture<Void> storeExceptions(String key, Message.ExceptionPage page) {
+        CompletableFuture<Void> stored = exceptions.addPage(key, page);
         wakeup.release();
         return stored;
     }
 
     @Override
-    public void onSchemaCommitted(String officeId, long schemaHash, @Nullable Schema schema) {
-        exceptions.setSchema(officeId, schemaHash, schema);
+    public void onSchemaCommitted(String key, long schemaHash, @Nullable Schema schema) {
+        exceptions.setSchema(key, schemaHash, schema);
     }
 
     @Override
@@ -121,14 +116,14 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     }
 
     @Override
-    public void onRemovalRefused(String officeId, Position position, Position target, String removal) {
-        refusedRemovals.put(officeId, new RefusedRemoval(position, target.horizon(), removal));
+    public void onRemovalRefused(String key, Position position, Position target, String removal) {
+        refusedRemovals.put(key, new StateStore.RefusedRemoval(key, position, target.horizon(), removal));
         wakeup.release();
     }
 
     @Override
     public void onSessionClosed(SessionStatus status) {
-        closedSessions.put(status.officeId(), new SessionTable.Observation(status, System.nanoTime()));
+        closedSessions.put(status.getKey(), new SessionTable.Observation(status, System.nanoTime()));
         wakeup.release();
     }
 
@@ -152,7 +147,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         }
     }
 
-    private void runPublisher(RelayOperations operations) {
+    private void runPublisher(NodeOperations operations) {
         try {
             while (!closed) {
                 publishUntilFailure(operations);
@@ -163,22 +158,13 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         }
     }
 
-    private void publishUntilFailure(RelayOperations operations) throws InterruptedException {
-        try (Connection connection = source.openConnection();
-                LocalCommits _ = LocalCommits.openScope(connection)) {
-            connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
-            Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "prune-state.sql"));
-            SourceClock clock = pollSource(connection, 0).clock();
-            sessions.restoreSessions(connection, clock);
-            exceptions.discardLostLists(connection).forEach(id -> lostListNanos.put(id, System.nanoTime()));
-            while (!closed) {
-                clock = publishChanges(connection, operations, clock, true);
-                long pauseMillis = exceptions.isEmpty() ? sessions.size() / SESSIONS_PER_PAUSE_MILLI : 0;
-                Thread.sleep(Math.max(MIN_POLL_INTERVAL_MILLIS, pauseMillis));
-                boolean _ = wakeup.tryAcquire(exceptions.isEmpty() ? POLL_INTERVAL_MILLIS : 0, TimeUnit.MILLISECONDS);
-                wakeup.drainPermits();
-            }
-            var _ = publishChanges(connection, operations, clock, false);
+    private void publishUntilFailure(NodeOperations operations) throws InterruptedException {
+        try {
+            opener.runWithStore(store -> publishUntilClosed(store, operations));
+        } catch (IOException e) {
+            // The edge reports the loss of its parent, and the parent its own failure.
+            LOG.debug("Cannot publish the edge's state", e);
+            relayTable.markUnstored();
         } catch (SQLException | RuntimeException e) {
             if (relayTable.isStored() || e instanceof RuntimeException) {
                 // The message of a failed batch quotes its statement, with the values of rows.
@@ -189,67 +175,72 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         }
     }
 
+    private void publishUntilClosed(StateStore store, NodeOperations operations)
+            throws SQLException, IOException, InterruptedException {
+        SourceClock clock = store.pollSource(0).clock();
+        StateStore.EarlierState earlier = store.takeOverState();
+        sessions.restoreSessions(earlier.offices(), clock);
+        exceptions.discardLostLists(earlier.pageCounts()).forEach(key -> lostListNanos.put(key, System.nanoTime()));
+        while (!closed) {
+            clock = publishChanges(store, operations, clock, true);
+            long pauseMillis = exceptions.isEmpty() ? sessions.size() / SESSIONS_PER_PAUSE_MILLI : 0;
+            Thread.sleep(Math.max(MIN_POLL_INTERVAL_MILLIS, pauseMillis));
+            boolean _ = wakeup.tryAcquire(exceptions.isEmpty() ? POLL_INTERVAL_MILLIS : 0, TimeUnit.MILLISECONDS);
+            wakeup.drainPermits();
+        }
+        var _ = publishChanges(store, operations, clock, false);
+    }
+
     /** Returns the clock of this poll. */
     private SourceClock publishChanges(
-            Connection connection, RelayOperations operations, SourceClock previousClock, boolean running)
-            throws SQLException {
+            StateStore store, NodeOperations operations, SourceClock previousClock, boolean running)
+            throws SQLException, IOException {
         RelayOperations.RelayState state = operations.getState();
-        SourcePoll poll = pollSource(connection, state.position().horizon());
+        StateStore.Poll poll = store.pollSource(state.position().horizon());
         SourceClock clock = poll.clock();
         if (clock.hasSteppedSince(previousClock)) {
             // Readers compute ages from the stored times.
             relayTable.markUnstored();
             sessions.markAllUnstored();
         }
-        pollListener.onPoll(connection);
-        storePauses(connection);
-        exceptions.storeBatch(connection);
+
+        storePauses(store);
+        exceptions.storeBatch(store);
         requestLostLists(operations);
         relayTable.storeRelayIfDue(
-                connection, state, operations.listWarnings(), poll.relayLagMillis(), poll.awaitedHorizon(), running);
+                store, state, operations.listWarnings(), poll.relayLagMillis(), poll.awaitedHorizon(), running);
         List<SessionTable.Observation> ended = List.copyOf(closedSessions.keySet()).stream()
-                .map(officeId -> requireNonNull(closedSessions.remove(officeId)))
+                .map(key -> requireNonNull(closedSessions.remove(key)))
                 .toList();
         List<SessionStatus> open = running ? operations.listSessions() : List.of();
         boolean closedByRelay =
                 stopping || !state.ready() || !operations.getState().ready();
         if (!ended.isEmpty()) {
             // An office's next session continues from the stored row.
-            sessions.closeSessions(connection, ended, clock, closedByRelay);
-            sessions.storeDueSessions(connection, operations, poll.awaitedHorizon(), clock);
+            sessions.closeSessions(store, ended, clock, closedByRelay);
+            sessions.storeDueSessions(store, operations, poll.awaitedHorizon(), clock);
         }
-        sessions.updateSessions(connection, open, clock, closedByRelay);
-        sessions.storeDueSessions(connection, operations, poll.awaitedHorizon(), clock);
+        sessions.updateSessions(store, open, clock, closedByRelay);
+        sessions.storeDueSessions(store, operations, poll.awaitedHorizon(), clock);
         return clock;
     }
 
     /** A request ends the session, and a relay admits no office until it is current with the restored source. */
-    private void requestLostLists(RelayOperations operations) {
+    private void requestLostLists(NodeOperations operations) {
         operations.findConfirmedPosition().ifPresent(confirmed -> {
-            for (String officeId : List.copyOf(lostListNanos.keySet())) {
-                if (confirmed.asOfNanos() - requireNonNull(lostListNanos.get(officeId)) > 0) {
-                    lostListNanos.remove(officeId);
-                    operations.requestExceptionList(officeId);
+            for (String key : List.copyOf(lostListNanos.keySet())) {
+                if (confirmed.asOfNanos() - requireNonNull(lostListNanos.get(key)) > 0) {
+                    lostListNanos.remove(key);
+                    operations.requestExceptionList(key);
                 }
             }
         });
     }
 
     /** An office whose pause is lost reconnects, and its session then reports the removal again. */
-    private void storePauses(Connection connection) throws SQLException {
-        for (String officeId : List.copyOf(refusedRemovals.keySet())) {
-            RefusedRemoval removal = requireNonNull(refusedRemovals.remove(officeId));
-            PauseStore.pauseForRemoval(
-                    connection, officeId, removal.position(), removal.targetHorizon(), removal.description());
+    private void storePauses(StateStore store) throws SQLException, IOException {
+        for (String key : List.copyOf(refusedRemovals.keySet())) {
+            store.pauseForRemoval(requireNonNull(refusedRemovals.remove(key)));
         }
-    }
-
-    private static SourcePoll pollSource(Connection connection, long relayHorizon) throws SQLException {
-        return Sql.queryOneRow(
-                connection,
-                POLL_SOURCE,
-                row -> new SourcePoll(
-                        new SourceClock(row.getLong(1), System.nanoTime()), row.getLong(2), row.getLong(3)),
-                relayHorizon);
     }
 }

@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DeviceId;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ final class TrackedSession {
     /** How often the position is written while the source is idle, but time windows add horizons. */
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+    private final String key;
     private final String officeId;
     private final long connectedMicros;
     private final ProcessHistory processes;
@@ -27,8 +29,9 @@ final class TrackedSession {
     private Position idlePosition = Position.NONE;
 
     private TrackedSession(
-            String officeId, long connectedMicros, ProcessHistory processes, SessionReport report, long completeNanos) {
-        this.officeId = officeId;
+            String key, long connectedMicros, ProcessHistory processes, SessionReport report, long completeNanos) {
+        this.key = key;
+        officeId = DeviceId.parseKey(key).officeId();
         this.connectedMicros = connectedMicros;
         this.processes = processes;
         this.report = report;
@@ -53,7 +56,7 @@ final class TrackedSession {
                 ? previous.connectedMicros() + 1
                 : clock.toMicros(nanos);
         return new TrackedSession(
-                status.officeId(),
+                status.getKey(),
                 connectedMicros,
                 previousReport.processes().addConnection(status.processId(), clock.nowMicros()),
                 previousReport,
@@ -73,8 +76,8 @@ final class TrackedSession {
         return session;
     }
 
-    String getOfficeId() {
-        return officeId;
+    String getKey() {
+        return key;
     }
 
     SessionReport getReport() {
@@ -118,7 +121,7 @@ final class TrackedSession {
         markUnstored();
     }
 
-    void updateLag(ConfirmationLog confirmations, SourceClock clock, RelayOperations operations) {
+    void updateLag(ConfirmationLog confirmations, SourceClock clock, NodeOperations operations) {
         lag.updatePosition(
                 report.resolvePosition(),
                 confirmations,
@@ -133,7 +136,7 @@ final class TrackedSession {
     }
 
     /** {@code sourceChanged} states that the relay has received a row change since the last call. */
-    void updateIdlePosition(RelayOperations operations, boolean sourceChanged) {
+    void updateIdlePosition(NodeOperations operations, boolean sourceChanged) {
         if (sourceChanged || report.current().equals(Position.NONE)) {
             idlePosition = Position.NONE;
         } else if (!idlePosition.equals(Position.NONE)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DeviceId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,8 +121,9 @@ public record DeliveryPolicy(
                 .findAny();
     }
 
-    public OfficePause getPause(String officeId) {
-        OfficePause pause = offices.get(officeId);
+    /** {@code key} is a {@link DeviceId#formatKey}. A device without a pause of its own has that of its office. */
+    public OfficePause getPause(String key) {
+        OfficePause pause = DeviceId.findValue(offices, key);
         return pause == null ? new OfficePause(allPaused, 0, NO_HORIZON, 0, Set.of(), "") : pause;
     }
 }

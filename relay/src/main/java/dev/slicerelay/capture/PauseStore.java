@@ -4,6 +4,7 @@ import dev.slicerelay.capture.DeliveryPolicy.OfficePause;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.rules.RemovalLimit;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +62,17 @@ public final class PauseStore {
         }
     }
 
-    public static void setPaused(Source source, List<String> officeIds, boolean paused) throws SQLException {
+    /** Pauses or resumes each of {@code keys}, which are {@link DeviceId#formatKey}s. One without a device's name covers all of that office's. */
+    public static void setPaused(Source source, List<String> keys, boolean paused) throws SQLException {
         try (Connection connection = source.getConnection()) {
+            Set<String> keySet = Set.copyOf(keys);
+            List<String> officeIds = Stream.concat(
+                            keys.stream(),
+                            readPolicy(connection).offices().keySet().stream()
+                                    .filter(key -> keySet.contains(DeviceId.formatOfficeKey(
+                                            DeviceId.parseKey(key).officeId()))))
+                    .distinct()
+                    .toList();
             String[] ids = officeIds.toArray(String[]::new);
             changePolicy(connection, "pause-offices.sql", officeIds, paused, ids);
         }

@@ -108,32 +108,37 @@ final class Metrics {
         addOfficeGauge(
                 "state",
                 "1 for the office's current state",
-                (office, gauge) ->
-                        gauge.call(1, office.office(), office.state().name().toLowerCase(Locale.ROOT)),
+                (office, gauge) -> gauge.call(
+                        1, office.toDeviceId().toString(), office.state().name().toLowerCase(Locale.ROOT)),
                 "office",
                 "state");
         addOfficeGauge(
                 "lag_seconds",
                 "Age of the oldest committed change that the office lacks",
-                (office, gauge) -> gauge.call(office.lagMillis() / 1000.0, office.office()),
+                (office, gauge) -> gauge.call(
+                        office.lagMillis() / 1000.0, office.toDeviceId().toString()),
                 "office");
         addOfficeGauge(
                 "rows",
                 "Replicated rows in the office database",
-                (office, gauge) -> gauge.call((double) office.rowCount(), office.office()),
+                (office, gauge) -> gauge.call(
+                        (double) office.rowCount(), office.toDeviceId().toString()),
                 "office");
         addOfficeGauge(
                 "repaired_rows",
                 "Rows that audits have repaired in the office's current session",
-                (office, gauge) -> gauge.call((double) office.repairedRowCount(), office.office()),
+                (office, gauge) -> gauge.call(
+                        (double) office.repairedRowCount(), office.toDeviceId().toString()),
                 "office");
         addOfficeGauge(
                 "exception_rows",
                 "Parked, held and retained rows",
                 (office, gauge) -> {
-                    gauge.call((double) office.parkedCount(), office.office(), "parked");
-                    gauge.call((double) office.heldCount(), office.office(), "held");
-                    gauge.call((double) office.retainedCount(), office.office(), "retained");
+                    gauge.call(
+                            (double) office.parkedCount(), office.toDeviceId().toString(), "parked");
+                    gauge.call((double) office.heldCount(), office.toDeviceId().toString(), "held");
+                    gauge.call(
+                            (double) office.retainedCount(), office.toDeviceId().toString(), "retained");
                 },
                 "office",
                 "state");

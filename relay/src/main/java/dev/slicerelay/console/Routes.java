@@ -3,9 +3,11 @@ package dev.slicerelay.console;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeLedger;
+import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
@@ -67,14 +69,16 @@ final class Routes {
                 operations.getState().ready() ? Response.ofText(200, "ready") : Response.ofText(503, "not ready");
             case "/metrics" -> new Response(200, Metrics.CONTENT_TYPE, metrics.formatMetrics());
             case "/api/fleet" -> getFleet(request);
-            case "/api/ledger" -> readRowData(request, () -> readLedger(request.getParameter("office")));
+            case "/api/ledger" -> readRowData(request, () -> readLedger(findDevice(request)));
             case "/api/exceptions" ->
-                readRowData(request, () -> ExceptionSummary.read(source, request.getParameter("office")));
+                readRowData(
+                        request,
+                        () -> ExceptionSummary.read(source, findDevice(request).formatKey()));
             case "/api/explain" ->
                 readRowData(
                         request,
                         () -> operations.explainRow(
-                                request.getParameter("office"),
+                                findDevice(request),
                                 request.getParameter("table"),
                                 KeyText.parseKey(request.getParameter("key"))));
             case "/" -> readAsset("/index.html");
@@ -104,11 +108,22 @@ final class Routes {
         }
     }
 
-    private OfficeLedger readLedger(String officeId) throws SQLException {
+    /** The parameter {@code office} is a {@link DeviceId#toString}. */
+    private DeviceId findDevice(Request request) {
+        String name = request.getParameter("office");
+        return monitor.findFleet().stream()
+                .flatMap(fleet -> fleet.offices().stream())
+                .map(OfficeStatus::toDeviceId)
+                .filter(device -> device.toString().equals(name))
+                .findFirst()
+                .orElseGet(() -> new DeviceId(name, ""));
+    }
+
+    private OfficeLedger readLedger(DeviceId device) throws SQLException {
         FleetStatus status = FleetStatus.read(source);
-        Position position = status.getPosition(officeId);
+        Position position = status.getPosition(device.formatKey());
         return OfficeLedger.read(
-                source, status, officeId, operations.countLedgerRows(officeId, position), operations.listTables());
+                source, status, device, operations.countLedgerRows(device, position), operations.listTables());
     }
 
     private Response getFleet(Request request) {

@@ -18,12 +18,14 @@ public interface ControlPlane extends AutoCloseable {
      *
      * @param isComplete whether {@code entries} are the whole log, because it does not continue from the caller's cursor
      * @param provesRevocations whether each new revocation of a token has its hashes
+     * @param sourceMicros the clock of the source after the entries were read
      */
     record Changes(
             long installationId,
             Cursor cursor,
             boolean isComplete,
             boolean provesRevocations,
+            long sourceMicros,
             List<ControlEntry> entries) {}
 
     /** Returns the entries that were committed after {@code cursor} and before this call. */

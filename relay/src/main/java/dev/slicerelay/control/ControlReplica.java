@@ -56,6 +56,8 @@ public final class ControlReplica implements AutoCloseable {
     private volatile long refreshedNanos = System.nanoTime();
     private volatile boolean provesRevocations;
     private volatile long savedPauseVersion;
+    private volatile long sourceMicros;
+    private volatile long batchNumber;
 
     // Owned by the refreshing thread.
     private ControlPlane.Cursor cursor = ControlPlane.Cursor.NONE;
@@ -108,6 +110,16 @@ public final class ControlReplica implements AutoCloseable {
     /** See {@link ControlPlane.Changes}. */
     public boolean provesRevocations() {
         return provesRevocations;
+    }
+
+    /** Returns the source's clock at a time when the listeners' entries were current. */
+    public long getSourceMicros() {
+        return sourceMicros;
+    }
+
+    /** Returns the latest batch of the source's log that listeners have received. */
+    public long getBatchNumber() {
+        return batchNumber;
     }
 
     /** Returns the version of the latest pause or resume that is on disk. */
@@ -232,6 +244,7 @@ public final class ControlReplica implements AutoCloseable {
             changes = plane.readChanges(ControlPlane.Cursor.NONE);
         }
         Copy current = previous != null && isSameInstallation ? previous : loadCopy(changes.installationId());
+        sourceMicros = changes.sourceMicros();
         List<ControlState.Change> merged = current.state().mergeEntries(changes.entries(), changes.isComplete());
         if (!isSameInstallation) {
             pauseVersion = 0;
@@ -254,6 +267,7 @@ public final class ControlReplica implements AutoCloseable {
         }
         copy = current;
         cursor = changes.cursor();
+        batchNumber = cursor.batchNumber();
         provesRevocations = changes.provesRevocations();
         refreshedNanos = startNanos;
         saveChanges(current, merged);

@@ -54,8 +54,12 @@ public record OfficeClaim(
         List<ControlEntry> claims = entries.stream()
                 .filter(entry -> entry.hasKind(ControlEntry.TOKEN) || entry.hasKind(ControlEntry.BINDING))
                 .toList();
-        Map<String, Office> offices =
-                readOffices(log, claims.stream().map(ControlEntry::officeId).toList());
+        Map<String, Office> offices = readOffices(
+                log,
+                claims.stream()
+                        .map(ControlEntry::officeId)
+                        .filter(Objects::nonNull)
+                        .toList());
         Map<String, ControlEntry> confirmations = new HashMap<>();
         for (ControlEntry entry : claims) {
             OfficeClaim claim = entry.parseValue(OfficeClaim.class);

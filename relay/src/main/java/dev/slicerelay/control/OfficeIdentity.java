@@ -1,5 +1,8 @@
 package dev.slicerelay.control;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 
@@ -9,11 +12,29 @@ import java.util.List;
  * @param sinceHorizon the horizon from which the id has had this identity without interruption
  * @param absentSinceMicros when the id lost its row, or 0 if it has one
  * @param closedIdentities the earlier identities whose row was absent for {@link #CLOSING_DELAY}
+ * @param regionId a hash of the value of its {@code region_column}, or empty. It outlasts the row, so that an edge can empty the office.
  */
 public record OfficeIdentity(
-        String identity, long sinceHorizon, long absentSinceMicros, List<String> closedIdentities) {
+        String identity,
+        long sinceHorizon,
+        long absentSinceMicros,
+        List<String> closedIdentities,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String regionId) {
     /** After an absence of this length, a branch counts as closed even if its row returns. */
     public static final Duration CLOSING_DELAY = Duration.ofDays(1);
+
+    public OfficeIdentity {
+        regionId = requireNonNullElse(regionId, "");
+    }
+
+    /** Creates the identity of an office in no region. */
+    public OfficeIdentity(String identity, long sinceHorizon, long absentSinceMicros, List<String> closedIdentities) {
+        this(identity, sinceHorizon, absentSinceMicros, closedIdentities, "");
+    }
+
+    OfficeIdentity withRegionId(String newRegionId) {
+        return new OfficeIdentity(identity, sinceHorizon, absentSinceMicros, closedIdentities, newRegionId);
+    }
 
     public static String formatKey(String officeId) {
         return "office/" + officeId;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * survive renames, swaps and restores.
  *
  * @param identityColumnId that of the rules' {@code identity_column}
+ * @param regionColumnId that of their {@code region_column}
  * @param columns the compared columns and the key, by id
  * @param leaves the column id of each field of each leaf's change records, or an empty string for a field that is not compared
  * @param fileNodes by leaf
@@ -31,6 +32,7 @@ record OfficeLayout(
         KeyForm keyForm,
         String keyColumnId,
         @Nullable String identityColumnId,
+        @Nullable String regionColumnId,
         TreeMap<String, Column> columns,
         Map<Long, List<String>> leaves,
         Map<Long, Long> fileNodes,
@@ -62,7 +64,8 @@ record OfficeLayout(
                 String name,
                 String keyForm,
                 String keyId,
-                @Nullable String identityId) {}
+                @Nullable String identityId,
+                @Nullable String regionId) {}
         Table[] table = new Table[1];
         Sql.queryRows(
                 connection,
@@ -80,7 +83,8 @@ record OfficeLayout(
                                 row.getString(15),
                                 row.getString(12),
                                 row.getString(13),
-                                row.getString(14));
+                                row.getString(14),
+                                row.getString(16));
                     }
                     if (row.getBoolean(3)) {
                         leaves.computeIfAbsent(relationId, _ -> new ArrayList<>())
@@ -101,6 +105,7 @@ record OfficeLayout(
                 KeyForm.valueOf(root.keyForm),
                 root.keyId,
                 root.identityId,
+                root.regionId,
                 columns,
                 leaves,
                 fileNodes,

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -89,7 +90,9 @@ final class OfficeStep {
             KnownOffice known = knownOffices.get(id);
             OfficeRow row = office.findLastRow().orElse(known == null ? null : known.row);
             String officeId = known == null ? spellings.apply(id) : known.id;
-            OfficeIdentity identity = computeIdentity(known, office, row, replacedIds.contains(id));
+            OfficeIdentity identity = Optional.ofNullable(computeIdentity(known, office, row, replacedIds.contains(id)))
+                    .map(computed -> computed.withRegionId(OfficeRegion.findId(row, context.after.regionColumnId())))
+                    .orElse(null);
             if (identity != null && (known == null || !identity.equals(known.identity))) {
                 result.entries.add(identity.toEntry(officeId));
             }

@@ -42,7 +42,7 @@ public final class SourceControlPlane implements ControlPlane {
         T runOperation(ControlLog log) throws SQLException;
     }
 
-    private record Head(long installationId, Cursor cursor, boolean continuesCursor) {}
+    private record Head(long installationId, Cursor cursor, boolean continuesCursor, long nowMicros) {}
 
     public SourceControlPlane(Source source) {
         this.source = source;
@@ -59,14 +59,17 @@ public final class SourceControlPlane implements ControlPlane {
             // The entries may be later than the head, and the next read then repeats them.
             Head head = readHead(log, cursor);
             List<ControlEntry> entries = List.of();
+            long nowMicros = head.nowMicros();
             if (!head.continuesCursor() || !head.cursor().equals(cursor)) {
                 entries = log.readEntriesAfter(head.continuesCursor() ? cursor.batchNumber() : -1);
                 Head laterHead = readHead(log, head.cursor());
+                nowMicros = laterHead.nowMicros();
                 if (laterHead.installationId() != head.installationId()) {
                     throw new SQLException("the source has become another installation", NOT_READY_STATE);
                 }
             }
-            return new Changes(head.installationId(), head.cursor(), !head.continuesCursor(), !isFormat6, entries);
+            return new Changes(
+                    head.installationId(), head.cursor(), !head.continuesCursor(), !isFormat6, nowMicros, entries);
         });
         lastCursor = changes.cursor();
         return changes;
@@ -77,14 +80,20 @@ public final class SourceControlPlane implements ControlPlane {
                         log.getConnection(),
                         log.getStatement("read-head.sql"),
                         row -> new Head(
-                                row.getLong(1), new Cursor(row.getLong(2), row.getString(3)), row.getBoolean(4)),
+                                row.getLong(1),
+                                new Cursor(row.getLong(2), row.getString(3)),
+                                row.getBoolean(4),
+                                row.getLong(5)),
                         cursor.batchNumber(),
                         cursor.stamp())
                 .orElseThrow(() -> new SQLException("a restore has yet to load the control log", NOT_READY_STATE));
     }
 
     @Override
-    public void appendEntries(List<ControlEntry> entries) throws SQLException {
+    public void appendEntries(List<ControlEntry> offered) throws SQLException {
+        List<ControlEntry> entries = isFormat6
+                ? offered.stream().filter(SourceControlPlane::fitsFormat6).toList()
+                : offered;
         for (int start = 0; start < entries.size(); start += MAX_BATCH_SIZE) {
             List<ControlEntry> batch = entries.subList(start, Math.min(entries.size(), start + MAX_BATCH_SIZE));
             runOperation(log -> Sql.executeUpdate(
@@ -92,6 +101,13 @@ public final class SourceControlPlane implements ControlPlane {
                     formatAppend(log, batch),
                     ControlJson.formatValue(OfficeClaim.addConfirmations(log, batch))));
         }
+    }
+
+    /** Format 6 would store the token of a device or an edge as a plain one. The relay returns it once the format is raised again. */
+    private static boolean fitsFormat6(ControlEntry entry) {
+        record Holder(@Nullable String device, @Nullable Object edge) {}
+        return !entry.hasKind(ControlEntry.TOKEN)
+                || entry.parseValue(Holder.class).equals(new Holder(null, null));
     }
 
     /** A pause or a revision of the rules begins a catalog state, at which every relay learns of it. */

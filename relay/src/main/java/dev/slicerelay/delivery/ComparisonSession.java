@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * An office connection that only answers comparison queries. It sends no row and no key, so it needs neither a ledger nor a
  * common history. One thread other than the link's calls the methods that {@link Link.Listener} does not declare.
  */
-public final class ComparisonSession implements Link.Listener, AutoCloseable {
+public final class ComparisonSession implements Link.Listener, ComparedOffice {
     private static final long ANSWER_TIMEOUT_MINUTES = 15;
 
     private final Link link;
@@ -31,11 +31,7 @@ public final class ComparisonSession implements Link.Listener, AutoCloseable {
         exchange = new ComparisonExchange(link, comparisonId);
     }
 
-    /**
-     * Starts the comparison in the schema that the office has stored, and returns that schema.
-     *
-     * @param expected the probable result, in which an office without a stored schema is compared
-     */
+    @Override
     public Schema start(Schema expected) {
         boolean isExpected = hello.schemaHash() == 0 || hello.schemaHash() == SchemaCodec.hashSchema(expected);
         link.execute(() -> {
@@ -54,7 +50,7 @@ public final class ComparisonSession implements Link.Listener, AutoCloseable {
         return SchemaCodec.decodeSchema(requestAnswer(new ComparisonQuery(List.of(), false)));
     }
 
-    /** Blocks until the office has answered, and throws {@link IllegalStateException} if it does not. */
+    @Override
     public byte[] requestAnswer(ComparisonQuery query) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         link.execute(() -> {

@@ -2,13 +2,16 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeclaredKey;
 import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.protocol.DeviceId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
 /** Applies the pauses of the relay's {@link DeliveryPolicy} to one session. Thread-safe. */
 final class DeliveryGate {
-    private final String officeId;
+    /** See {@link DeviceId#formatKey}. */
+    private final String key;
+
     private final Supplier<PolicyState> policyState;
     private final Grant grant;
 
@@ -16,7 +19,7 @@ final class DeliveryGate {
     private volatile boolean removalRefused;
 
     DeliveryGate(String officeId, Supplier<PolicyState> policyState, Grant grant) {
-        this.officeId = officeId;
+        key = new DeviceId(officeId, grant.device()).formatKey();
         this.policyState = () -> policyState.get().selectOffice(officeId);
         this.grant = grant;
     }
@@ -28,7 +31,7 @@ final class DeliveryGate {
     }
 
     private boolean isPausedBy(PolicyState state) {
-        return removalRefused || state.policy().getPause(officeId).paused() || grant.scope() == Grant.Scope.PAUSED;
+        return removalRefused || state.policy().getPause(key).paused() || grant.scope() == Grant.Scope.PAUSED;
     }
 
     /** Returns false during a pause, or if {@code transfer} may have a change that was undone during one. A catch-up would not cancel a delete. */
@@ -40,7 +43,7 @@ final class DeliveryGate {
     /** Returns whether the office may apply rows that were planned at {@code horizon}. */
     boolean admitHorizon(long horizon) {
         PolicyState state = policyState.get();
-        return !isPausedBy(state) && horizon >= state.getResumeHorizon(officeId) && !state.isHorizonWithheld(horizon);
+        return !isPausedBy(state) && horizon >= state.getResumeHorizon(key) && !state.isHorizonWithheld(horizon);
     }
 
     /** Returns whether the {@code work} of an earlier session may continue. */
@@ -57,11 +60,11 @@ final class DeliveryGate {
     /** Returns the horizon before which no delivery may end. The call must follow one of {@link #isPaused}. */
     long getResumeHorizon() {
         PolicyState state = policyState.get();
-        return Math.max(state.getResumeHorizon(officeId), state.getWithheldEnd());
+        return Math.max(state.getResumeHorizon(key), state.getWithheldEnd());
     }
 
     DeliveryPolicy.OfficePause getPause() {
-        return policyState.get().policy().getPause(officeId);
+        return policyState.get().policy().getPause(key);
     }
 
     /** Returns the {@code max_removal_percent} by table id. A suspended token has none, so it cannot pause the office that now has its id. */

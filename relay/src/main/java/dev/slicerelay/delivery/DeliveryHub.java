@@ -4,7 +4,10 @@ import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Message.WriteBatch;
+import dev.slicerelay.protocol.Message.WriteResult;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +32,7 @@ public final class DeliveryHub implements SessionAcceptor {
     private final DeliveryLoopFactory loopFactory;
     private final HorizonWaiters horizonWaiters;
     private final DeliveryRate deliveryRate;
-    /** The latest session of each office. A closed one stays while it holds resumable work. */
+    /** The latest session of each device, by {@link DeviceId#formatKey}. A closed one stays while it holds resumable work. */
     private final Map<String, Session> sessions = new ConcurrentSkipListMap<>();
 
     /** As {@link #sessions}, for suspended tokens. These sessions do not replace the office's own, and are never compared. */
@@ -164,7 +167,8 @@ public final class DeliveryHub implements SessionAcceptor {
 
     @Override
     public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
-        CompletableFuture<ComparisonSession> request = comparisonRequests.get(hello.officeId());
+        String key = new DeviceId(hello.officeId(), grant.device()).formatKey();
+        CompletableFuture<ComparisonSession> request = comparisonRequests.get(key);
         if (request != null
                 && grant.scope() != Grant.Scope.SUSPENDED
                 && !grant.isSuperseded()
@@ -181,12 +185,17 @@ public final class DeliveryHub implements SessionAcceptor {
                 readiness,
                 grant.isSuperseded() ? new DiscardingObserver() : observer,
                 loopFactory,
-                released -> registry.remove(hello.officeId(), released),
+                released -> registry.remove(key, released),
                 link,
                 hello,
                 grant);
-        session.start(registry.put(hello.officeId(), session));
+        session.start(registry.put(key, session));
         return new WriteForwarder(session, link, hello.officeId(), writeHandler);
+    }
+
+    /** Passes on the writes that an edge has received, like those of a session. */
+    public CompletableFuture<WriteResult> submitWrites(String officeId, WriteBatch batch) {
+        return writeHandler.submitBatch(officeId, batch);
     }
 
     /** Sets where the writes of later sessions go. */
@@ -199,34 +208,40 @@ public final class DeliveryHub implements SessionAcceptor {
         Stream.concat(sessions.values().stream(), suspendedSessions.values().stream())
                 .filter(session -> !session.isClosed())
                 .map(Session::getStatus)
-                .forEach(status -> statuses.putIfAbsent(status.officeId(), status));
+                .forEach(status -> statuses.putIfAbsent(status.getKey(), status));
         return List.copyOf(statuses.values());
     }
 
     /** Ends the office's session, and takes its next connection. The caller cancels the result or closes its value. */
-    public CompletableFuture<ComparisonSession> requestComparison(String officeId) {
+    public CompletableFuture<ComparisonSession> requestComparison(String key) {
         CompletableFuture<ComparisonSession> request = new CompletableFuture<>();
-        comparisonRequests.put(officeId, request);
-        var _ = request.whenComplete((_, _) -> comparisonRequests.remove(officeId, request));
+        comparisonRequests.put(key, request);
+        var _ = request.whenComplete((_, _) -> comparisonRequests.remove(key, request));
         Stream.of(sessions, suspendedSessions)
-                .flatMap(registry -> Stream.ofNullable(registry.get(officeId)))
+                .flatMap(registry -> Stream.ofNullable(registry.get(key)))
                 .forEach(session -> session.terminate(
                         Message.Rejection.Reason.UNAVAILABLE, "an operator has requested a comparison"));
         return request;
     }
 
     /** Makes the office reconnect, because it sends its list in each session. Its transfer stays resumable. */
-    public void requestExceptionList(String officeId) {
-        Session session = sessions.get(officeId);
+    public void requestExceptionList(String key) {
+        Session session = sessions.get(key);
         if (session != null && !session.isClosed()) {
             session.sendMessage(new Message.Rejection(
                     Message.Rejection.Reason.UNAVAILABLE, "the source has lost the office's list of exceptions"));
         }
     }
 
-    /** Asks the office to retry its exceptions, or returns false if it is not connected. */
-    public boolean retryParked(String officeId) {
-        Session session = sessions.get(officeId);
+    /** Asks the device with {@code key}, or all for null, to retry its exceptions. Returns the keys of the connected ones. */
+    public List<String> retryParked(@Nullable String key) {
+        return (key == null ? sessions.keySet().stream() : Stream.of(key))
+                .filter(this::sendRetry)
+                .toList();
+    }
+
+    private boolean sendRetry(String key) {
+        Session session = sessions.get(key);
         if (session == null || session.isClosed()) {
             return false;
         }
@@ -235,10 +250,11 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     /** Compares the office with its slice. The result fails if the office is not connected. */
-    public CompletableFuture<AuditResult> auditOffice(String officeId, boolean repair) {
-        Session session = sessions.get(officeId);
+    public CompletableFuture<AuditResult> auditOffice(String key, boolean repair) {
+        Session session = sessions.get(key);
         return session == null
-                ? CompletableFuture.failedFuture(new IllegalStateException("office " + officeId + " is not connected"))
+                ? CompletableFuture.failedFuture(
+                        new IllegalStateException("office " + DeviceId.parseKey(key) + " is not connected"))
                 : session.auditOffice(repair);
     }
 }

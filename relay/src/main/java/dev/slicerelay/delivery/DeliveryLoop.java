@@ -96,7 +96,7 @@ final class DeliveryLoop {
         SessionSchema schema = slice.getSchema();
         services.observer()
                 .onSchemaCommitted(
-                        hello.officeId(), schema.committedHash(), schema.needsMigration() ? null : schema.schema());
+                        office.getKey(), schema.committedHash(), schema.needsMigration() ? null : schema.schema());
         slot = officeSlot;
         positionUsable = isPositionUsable;
         offeredProgress = progress;
@@ -152,6 +152,7 @@ final class DeliveryLoop {
         boolean isCurrent = machine.getPhase() == Phase.LIVE && !isReconciliationRequired() && !slice.isWithheld();
         return new SessionStatus(
                 office.getOfficeId(),
+                office.grant().device(),
                 office.hello().processId(),
                 office.hello().peer(),
                 machine.getPhase(),

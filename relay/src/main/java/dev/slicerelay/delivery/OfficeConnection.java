@@ -1,6 +1,7 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.protocol.Capability;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.function.Supplier;
@@ -10,6 +11,11 @@ record OfficeConnection(
         Link link, SessionExecutor executor, Message.Hello hello, Grant grant, Supplier<OfficeReport> latestReport) {
     String getOfficeId() {
         return hello.officeId();
+    }
+
+    /** See {@link DeviceId#formatKey}. */
+    String getKey() {
+        return new DeviceId(hello.officeId(), grant.device()).formatKey();
     }
 
     boolean hasCapability(Capability capability) {

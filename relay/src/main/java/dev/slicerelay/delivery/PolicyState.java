@@ -1,9 +1,11 @@
 package dev.slicerelay.delivery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.slicerelay.capture.DeclaredKey;
 import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.protocol.DeviceId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +109,7 @@ record PolicyState(
     }
 
     /** Returns 0 for an office that has not been resumed. */
-    long getResumeHorizon(String officeId) {
-        return resumeHorizons.getOrDefault(officeId, defaultResumeHorizon);
+    long getResumeHorizon(String key) {
+        return requireNonNullElse(DeviceId.findValue(resumeHorizons, key), defaultResumeHorizon);
     }
 }

@@ -110,7 +110,7 @@ final class RemovalLimiter {
         }
         gate.pauseForRemoval();
         observer.onRemovalRefused(
-                office.getOfficeId(),
+                office.getKey(),
                 transfer.getFrom(),
                 transfer.getTarget(),
                 "a delivery would remove " + refusal.removedCount() + " of " + refusal.rowCount() + " rows from table "

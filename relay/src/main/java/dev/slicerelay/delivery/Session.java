@@ -195,7 +195,7 @@ final class Session implements Link.Listener {
             when state instanceof Serving serving -> serving.loop().onPing();
             case Message.ExceptionPage page -> {
                 link.setReading(++pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
-                executor.continueAfter(observer.storeExceptions(hello.officeId(), page), _ -> {
+                executor.continueAfter(observer.storeExceptions(status.getKey(), page), _ -> {
                     lastMessageNanos = nanoClock.getAsLong();
                     link.setReading(--pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
                 });
@@ -424,6 +424,7 @@ final class Session implements Link.Listener {
         }
         return new SessionStatus(
                 hello.officeId(),
+                grant.device(),
                 hello.processId(),
                 hello.peer(),
                 admissionPhase,

@@ -1,6 +1,7 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Peer;
 
@@ -17,6 +18,7 @@ import dev.slicerelay.protocol.Peer;
  */
 public record SessionStatus(
         String officeId,
+        String device,
         long processId,
         Peer peer,
         Phase phase,
@@ -37,6 +39,11 @@ public record SessionStatus(
         FOREIGN_HISTORY,
         NEEDS_UPGRADE,
         DATABASE_UNAVAILABLE
+    }
+
+    /** See {@link DeviceId#formatKey}. */
+    public String getKey() {
+        return new DeviceId(officeId, device).formatKey();
     }
 
     /** Returns false if {@code report} has only an error, and no position or counts. */

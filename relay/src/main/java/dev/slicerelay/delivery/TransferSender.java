@@ -220,7 +220,7 @@ final class TransferSender {
         SessionSchema schema = slice.getSchema();
         // The office sends its list before its acknowledgement.
         if (schema.needsMigration()) {
-            services.observer().onSchemaCommitted(office.getOfficeId(), schema.hash(), schema.schema());
+            services.observer().onSchemaCommitted(office.getKey(), schema.hash(), schema.schema());
         }
         if (office.hasCapability(Capability.KEY_ORIGINS)) {
             transfer.getKeyOrigins().listDeclarations(gate.getDeclaredKeys()).forEach(link::send);

@@ -9,6 +9,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.TableIds;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 
 /** Lists the keys that an office holds at {@code position}, if the ledger determines them. */
-record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position position) {
+record HeldKeyScanner(Source source, Ledger ledger, DeviceId device, Position position) {
     /** Another relay may have delivered {@code position} before this one has read it. */
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
 
@@ -32,16 +33,16 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
         History history = Installation.readHistory(source);
         boolean isInHistory = history.containsPosition(position) && history.containsPosition(ledger.getHead());
         if (isInHistory && !awaitPosition()) {
-            return Optional.of("the relay has not reached horizon " + position.horizon() + " of office " + officeId);
+            return Optional.of("the relay has not reached horizon " + position.horizon() + " of office " + device);
         }
         if (!isInHistory || !ledger.matchesPosition(position)) {
-            return Optional.of("office " + officeId + " is at a horizon of another history of the source;"
+            return Optional.of("office " + device + " is at a horizon of another history of the source;"
                     + " 'slicerelay accept-history --dry-run' compares its rows");
         }
         if (ledger.findTablesToCompare(position).stream().anyMatch(tables) && hasUnlistedRows()) {
             return Optional.of(describeMissedChange());
         }
-        boolean isLogged = PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), (table, key) -> {
+        boolean isLogged = PastSliceScanner.scanKeys(ledger, device.officeId(), position.horizon(), (table, key) -> {
             if (tables.test(table)) {
                 consumer.accept(table, key);
             }
@@ -49,12 +50,13 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
         return isLogged
                 ? Optional.empty()
                 : Optional.of("the relay's log does not reach back to horizon " + position.horizon() + " of office "
-                        + officeId + "; the office will be reconciled when it connects");
+                        + device + "; the office will be reconciled when it connects");
     }
 
     /** Returns the reason if the office holds more than the {@code listedCount} rows of all tables, as after a table's removal. */
     Optional<String> checkRowCount(long listedCount) throws SQLException {
-        OfficeStatus office = FleetStatus.read(source).findOffice(officeId).orElse(null);
+        OfficeStatus office =
+                FleetStatus.read(source).findOffice(device.formatKey()).orElse(null);
         if (office == null
                 || position.equals(Position.NONE)
                 || position.horizon() >= ledger.getHead().horizon()
@@ -66,7 +68,7 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
         boolean isListCurrent = (!office.connected() || !office.pauseReason().isEmpty())
                 && OfficeExceptions.scanRenamedEntries(
                                 source,
-                                officeId,
+                                device.formatKey(),
                                 true,
                                 TableIds.fromSchema(ledger.getSchema()),
                                 (_, entry) -> addedCount.addAndGet(entry.countAddedRows()))
@@ -77,7 +79,7 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
     }
 
     private String describeMissedChange() {
-        return "office " + officeId + " has not applied a change of tables or keys, so the relay cannot list its rows";
+        return "office " + device + " has not applied a change of tables or keys, so the relay cannot list its rows";
     }
 
     private boolean awaitPosition() {
@@ -94,9 +96,10 @@ record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position po
     /** The ledger has no earlier rows of a table with a new key, as of a new table. The office's row count distinguishes them. */
     private boolean hasUnlistedRows() throws SQLException {
         AtomicLong listedCount = new AtomicLong();
-        return !PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), (_, _) -> listedCount.incrementAndGet())
+        return !PastSliceScanner.scanKeys(
+                        ledger, device.officeId(), position.horizon(), (_, _) -> listedCount.incrementAndGet())
                 || FleetStatus.read(source)
-                        .findOffice(officeId)
+                        .findOffice(device.formatKey())
                         .filter(office -> office.rowCount() + office.parkedCount() + office.heldCount()
                                 <= listedCount.get() + office.retainedCount())
                         .isEmpty();

@@ -2,10 +2,13 @@ package dev.slicerelay.relay;
 
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.RowStatus;
+import dev.slicerelay.admin.SessionHost;
 import dev.slicerelay.closure.RowExplanation;
 import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.edge.control.CentralControl;
+import dev.slicerelay.edge.control.RemoteEdge;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
@@ -14,6 +17,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableIds;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.KeySpelling;
 import dev.slicerelay.source.Source;
@@ -29,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers operators from this process's replica and sessions. */
 final class LocalOperations implements RelayOperations {
@@ -39,6 +44,7 @@ final class LocalOperations implements RelayOperations {
     private final Replica replica;
     private final CapacityMonitor capacity;
     private final DeliveryHub hub;
+    private final CentralControl edges;
     private final OfficeVerifier verifier;
     private final LostRowFinder lostRows;
 
@@ -47,12 +53,14 @@ final class LocalOperations implements RelayOperations {
             Replica replica,
             CapacityMonitor capacity,
             DeliveryHub hub,
+            CentralControl edges,
             Runnable requestRebuild,
             Path spillDirectory) {
         this.source = source;
         this.replica = replica;
         this.capacity = capacity;
         this.hub = hub;
+        this.edges = edges;
         verifier = new OfficeVerifier(source, hub, requestRebuild);
         lostRows = new LostRowFinder(source, hub, spillDirectory);
     }
@@ -90,13 +98,13 @@ final class LocalOperations implements RelayOperations {
     }
 
     @Override
-    public boolean retryParked(String officeId) {
-        return hub.retryParked(officeId);
+    public List<String> retryParked(@Nullable String key) {
+        return hub.retryParked(key);
     }
 
     @Override
-    public void requestExceptionList(String officeId) {
-        hub.requestExceptionList(officeId);
+    public void requestExceptionList(String key) {
+        hub.requestExceptionList(key);
     }
 
     @Override
@@ -105,14 +113,14 @@ final class LocalOperations implements RelayOperations {
     }
 
     @Override
-    public Map<String, Long> countLedgerRows(String officeId, Position position) {
+    public Map<String, Long> countLedgerRows(DeviceId device, Position position) {
         Ledger ledger = requireContents().ledger();
         List<Table> tables = ledger.getSchema().tables();
         long[] rowCounts = new long[tables.size()];
-        scanLedger(ledger, officeId, position, _ -> true, (table, _) -> rowCounts[table]++);
+        scanLedger(ledger, device, position, _ -> true, (table, _) -> rowCounts[table]++);
         requireKnownRows(
-                officeId,
-                () -> new HeldKeyScanner(source, ledger, officeId, position)
+                device,
+                () -> new HeldKeyScanner(source, ledger, device, position)
                         .checkRowCount(LongStream.of(rowCounts).sum()));
         Map<String, Long> result = new LinkedHashMap<>();
         for (int table = 0; table < rowCounts.length; table++) {
@@ -122,12 +130,12 @@ final class LocalOperations implements RelayOperations {
     }
 
     @Override
-    public void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer) {
+    public void listLedgerKeys(DeviceId device, Position position, String table, Consumer<List<String>> consumer) {
         Ledger ledger = requireContents().ledger();
         int tableIndex = ledger.getSchema().resolveTable(table);
         scanLedger(
                 ledger,
-                officeId,
+                device,
                 position,
                 index -> index == tableIndex,
                 (index, key) -> consumer.accept(
@@ -135,7 +143,7 @@ final class LocalOperations implements RelayOperations {
     }
 
     @Override
-    public RowStatus explainRow(String officeId, String table, List<String> key) {
+    public RowStatus explainRow(DeviceId device, String table, List<String> key) {
         boolean isReady = waitUntilReady();
         Replica.LoadedStore store = requireContents();
         Schema schema = store.ledger().getSchema();
@@ -143,23 +151,53 @@ final class LocalOperations implements RelayOperations {
         try {
             byte[] encodedKey = KeySpelling.parseKey(source, schema.getTable(tableIndex), key);
             RowExplanation explanation = store.sliceStore()
-                    .explainRow(store.sliceStore().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
-            return new RowStatusReader(source, store, isReady, officeId, tableIndex)
-                    .readStatus(encodedKey, explanation);
+                    .explainRow(
+                            store.sliceStore().findOfficeSlot(device.officeId()),
+                            tableIndex,
+                            encodedKey,
+                            store.readLock());
+            return new RowStatusReader(source, store, isReady, device, tableIndex).readStatus(encodedKey, explanation);
         } catch (SQLException e) {
-            throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
+            throw new IllegalStateException("cannot read the state of office " + device + ": " + e.getMessage(), e);
         }
     }
 
     @Override
-    public Verification verifyOffice(String officeId, boolean repair) {
-        return verifier.verifyOffice(requireContents(), officeId, repair);
+    public Verification verifyOffice(String key, boolean repair) {
+        return verifier.verifyOffice(requireContents(), key, repair, null);
     }
 
     @Override
-    public void findLostRows(String officeId, Consumer<List<Difference>> parts) {
+    public void findLostRows(String key, Consumer<List<Difference>> parts) {
+        findLostRows(key, null, parts);
+    }
+
+    @Override
+    public SessionHost getEdge(String edgeName) {
+        RemoteEdge edge = new RemoteEdge(edges, edgeName, () -> {});
+        return new SessionHost() {
+            @Override
+            public List<String> retryParked(@Nullable String key) {
+                return edge.retryParked(key);
+            }
+
+            @Override
+            public Verification verifyOffice(String key, boolean repair) {
+                return verifier.verifyOffice(requireContents(), key, repair, edge);
+            }
+
+            @Override
+            public void findLostRows(String key, Consumer<List<Difference>> parts) {
+                // An empty part fails once the command has disconnected.
+                LocalOperations.this.findLostRows(
+                        key, new RemoteEdge(edges, edgeName, () -> parts.accept(List.of())), parts);
+            }
+        };
+    }
+
+    private void findLostRows(String key, @Nullable RemoteEdge edge, Consumer<List<Difference>> parts) {
         try {
-            lostRows.findLostRows(officeId, parts);
+            lostRows.findLostRows(key, edge, parts);
         } catch (SQLException e) {
             throw new IllegalStateException("cannot compute the slice at the source: " + e.getMessage(), e);
         }
@@ -167,12 +205,11 @@ final class LocalOperations implements RelayOperations {
 
     private void scanLedger(
             Ledger ledger,
-            String officeId,
+            DeviceId device,
             Position position,
             IntPredicate tables,
             PastSliceScanner.KeyConsumer consumer) {
-        requireKnownRows(
-                officeId, () -> new HeldKeyScanner(source, ledger, officeId, position).scanKeys(tables, consumer));
+        requireKnownRows(device, () -> new HeldKeyScanner(source, ledger, device, position).scanKeys(tables, consumer));
     }
 
     /** A call of {@link HeldKeyScanner}, which returns why the office's rows are unknown. */
@@ -181,13 +218,13 @@ final class LocalOperations implements RelayOperations {
         Optional<String> call() throws SQLException;
     }
 
-    private static void requireKnownRows(String officeId, ScannerCall scannerCall) {
+    private static void requireKnownRows(DeviceId device, ScannerCall scannerCall) {
         try {
             scannerCall.call().ifPresent(reason -> {
                 throw new IllegalStateException(reason);
             });
         } catch (SQLException e) {
-            throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
+            throw new IllegalStateException("cannot read the state of office " + device + ": " + e.getMessage(), e);
         }
     }
 

@@ -4,8 +4,10 @@ import dev.slicerelay.admin.RelayOperations.Difference;
 import dev.slicerelay.admin.RelayOperations.DifferenceKind;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.SourceSlice;
+import dev.slicerelay.delivery.ComparedOffice;
 import dev.slicerelay.delivery.ComparisonSession;
 import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.edge.control.RemoteEdge;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.PostgresText;
@@ -14,6 +16,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.ComparisonQuery.Scope;
 import dev.slicerelay.protocol.ComparisonScanner;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import java.nio.ByteBuffer;
@@ -28,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tables, columns and rows that an office holds and its slice at the source lacks, or has in another version. It does not use the
@@ -51,12 +55,11 @@ final class LostRowFinder {
         this.spillDirectory = spillDirectory;
     }
 
-    /** See {@link dev.slicerelay.admin.RelayOperations#findLostRows}. */
-    void findLostRows(String officeId, Consumer<List<Difference>> parts) throws SQLException {
+    /** See {@link dev.slicerelay.admin.SessionHost#findLostRows}. {@code edge} is null for a connection to this relay. */
+    void findLostRows(String key, @Nullable RemoteEdge edge, Consumer<List<Difference>> parts) throws SQLException {
         Definition definition = Installation.readDefinition(source);
-        CompletableFuture<ComparisonSession> request = hub.requestComparison(officeId);
-        try {
-            ComparisonSession office = awaitOffice(officeId, request, parts);
+        String officeId = DeviceId.parseKey(key).officeId();
+        try (ComparedOffice office = edge == null ? awaitOffice(key, parts) : edge.openComparison(key)) {
             Schema schema = office.start(definition.getOfficeSchema());
             SourceSlice.readSlice(source, definition, officeId, rows -> {
                 ProjectedSlice projected = new ProjectedSlice(schema, definition.getOfficeSchema(), rows);
@@ -68,26 +71,29 @@ final class LostRowFinder {
                     }
                 }
             });
-        } finally {
-            if (!request.cancel(false)) {
-                request.join().close();
-            }
         }
     }
 
-    private static ComparisonSession awaitOffice(
-            String officeId, CompletableFuture<ComparisonSession> request, Consumer<List<Difference>> parts) {
-        long startNanos = System.nanoTime();
-        while (!request.isDone()) {
-            if (System.nanoTime() - startNanos > CONNECTION_TIMEOUT.toNanos()) {
-                throw new IllegalStateException(
-                        "office " + officeId + " did not connect within " + CONNECTION_TIMEOUT.toSeconds() + " s");
+    private ComparedOffice awaitOffice(String key, Consumer<List<Difference>> parts) {
+        CompletableFuture<ComparisonSession> request = hub.requestComparison(key);
+        try {
+            long startNanos = System.nanoTime();
+            while (!request.isDone()) {
+                if (System.nanoTime() - startNanos > CONNECTION_TIMEOUT.toNanos()) {
+                    throw new IllegalStateException("office " + DeviceId.parseKey(key) + " did not connect within "
+                            + CONNECTION_TIMEOUT.toSeconds() + " s");
+                }
+                // This throws once the command has disconnected, as when another relay has answered.
+                parts.accept(List.of());
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             }
-            // This throws once the command has disconnected, as when another relay has answered.
-            parts.accept(List.of());
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            return request.join();
+        } catch (RuntimeException e) {
+            if (!request.cancel(false)) {
+                request.join().close();
+            }
+            throw e;
         }
-        return request.join();
     }
 
     private static List<Difference> listExtraObjects(Table table, int tableIndex, ProjectedSlice slice) {
@@ -103,7 +109,7 @@ final class LostRowFinder {
     private static void compareTable(
             Table table,
             int tableIndex,
-            ComparisonSession office,
+            ComparedOffice office,
             ComparisonScanner slice,
             Consumer<List<Difference>> parts) {
         int[] root = findDifferentBuckets(Scope.forTable(tableIndex), office, slice);
@@ -131,7 +137,7 @@ final class LostRowFinder {
     }
 
     /** {@code scope} splits the bucket of the whole table. */
-    private static int[] findDifferentBuckets(Scope scope, ComparisonSession office, ComparisonScanner slice) {
+    private static int[] findDifferentBuckets(Scope scope, ComparedOffice office, ComparisonScanner slice) {
         ByteReader officeDigests = new ByteReader(office.requestAnswer(createQuery(scope)));
         ByteReader sliceDigests = new ByteReader(slice.computeAnswer(createQuery(scope)));
         IntStream.Builder buckets = IntStream.builder();

@@ -2,13 +2,17 @@ package dev.slicerelay.relay;
 
 import dev.slicerelay.delivery.DeliveryRuntime;
 import dev.slicerelay.edge.EdgeHub;
+import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.replica.StoreReplica;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +25,17 @@ final class NodeResources implements AutoCloseable {
     <T extends AutoCloseable> T addResource(T resource) {
         resources.add(resource);
         return resource;
+    }
+
+    /** Returns {@code advertised} or, for null, the address at which {@code listen} is probably reached. */
+    static Endpoint resolveAdvertisedAddress(Endpoint listen, @Nullable Endpoint advertised)
+            throws UnknownHostException {
+        if (advertised != null) {
+            return advertised;
+        }
+        return InetAddress.getByName(listen.host()).isAnyLocalAddress()
+                ? new Endpoint(InetAddress.getLocalHost().getHostName(), listen.port())
+                : listen;
     }
 
     DeliveryRuntime createDeliveryRuntime() {

@@ -9,6 +9,7 @@ import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
+import dev.slicerelay.edge.control.CentralControl;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Endpoint;
@@ -22,8 +23,7 @@ import dev.slicerelay.source.EndpointWatcher;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.transport.RelayServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
@@ -82,7 +82,7 @@ public final class RelayNode implements AutoCloseable {
 
     private void startServices(RelayOptions options, Source source, RelayControl control) throws IOException {
         Authenticator authenticator = control.authenticator();
-        Endpoint advertised = resolveAdvertisedAddress(options);
+        Endpoint advertised = NodeResources.resolveAdvertisedAddress(options.listen(), options.advertised());
         StatePublisher publisher = resources.addResource(new StatePublisher(source, advertised));
         DeliveryHub hub = new DeliveryHub(resources.createDeliveryRuntime(), DeliveryOptions.DEFAULT, publisher);
         hub.setOfficeListener(control.replica()::observeOffices);
@@ -107,19 +107,23 @@ public final class RelayNode implements AutoCloseable {
         replica.setCheckpointListener(feed::setDurablePosition);
         CapacityMonitor capacity = resources.addResource(new CapacityMonitor(
                 source, replica, options.dataDirectory().resolve(Replica.STORE_DIRECTORY), advertised));
-        RelayOperations operations = new LocalOperations(
+        CentralControl edges = resources.addResource(new CentralControl(
                 source,
-                replica,
-                capacity,
-                hub,
-                feed::requestRebuild,
-                options.dataDirectory().resolve(SPILL_DIRECTORY));
+                advertised,
+                authenticator,
+                hub::isReady,
+                resources.createEdgeHub(replica)::openSession,
+                hub::submitWrites));
+        Path spillDirectory = options.dataDirectory().resolve(SPILL_DIRECTORY);
+        RelayOperations operations =
+                new LocalOperations(source, replica, capacity, hub, edges, feed::requestRebuild, spillDirectory);
         RelayServer server = resources.addResource(RelayServer.start(
                 options.listen(),
                 authenticator,
                 hub,
+                edges.getAcceptor(),
                 new CommandHandler(operations),
-                options.dataDirectory().resolve(SPILL_DIRECTORY)));
+                spillDirectory));
         replica.setAccessRefresher(server::refreshAccess);
         if (console != null) {
             console.startConsole(source, authenticator, operations, publisher.getStatistics());
@@ -163,16 +167,5 @@ public final class RelayNode implements AutoCloseable {
                 Thread.sleep(RECONNECT_DELAY);
             }
         }
-    }
-
-    private static Endpoint resolveAdvertisedAddress(RelayOptions options) throws UnknownHostException {
-        if (options.advertised() != null) {
-            return options.advertised();
-        }
-        return InetAddress.getByName(options.listen().host()).isAnyLocalAddress()
-                ? new Endpoint(
-                        InetAddress.getLocalHost().getHostName(),
-                        options.listen().port())
-                : options.listen();
     }
 }

@@ -12,6 +12,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableIds;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
@@ -25,7 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Determines from the ledger and the reported exceptions what an office holds of one row. */
 record RowStatusReader(
-        Source source, Replica.LoadedStore store, boolean isRelayReady, String officeId, int tableIndex) {
+        Source source, Replica.LoadedStore store, boolean isRelayReady, DeviceId device, int tableIndex) {
     private static final Duration EXCEPTION_LIST_TIMEOUT = Duration.ofSeconds(30);
 
     RowStatus readStatus(byte[] key, RowExplanation explanation) throws SQLException {
@@ -60,12 +61,12 @@ record RowStatusReader(
     }
 
     private boolean isInSlice(byte[] key) {
-        return store.ledger().isRowCurrent(officeId, tableIndex, key, Long.MAX_VALUE);
+        return store.ledger().isRowCurrent(device.officeId(), tableIndex, key, Long.MAX_VALUE);
     }
 
     private boolean waitForExceptionList() throws SQLException {
         try {
-            return OfficeWaiter.waitForExceptionList(source, officeId, EXCEPTION_LIST_TIMEOUT);
+            return OfficeWaiter.waitForExceptionList(source, device.formatKey(), EXCEPTION_LIST_TIMEOUT);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;
@@ -80,7 +81,7 @@ record RowStatusReader(
         AtomicBoolean hasTruncatedKey = new AtomicBoolean();
         Optional<String> failure = OfficeExceptions.scanRenamedEntries(
                 source,
-                officeId,
+                device.formatKey(),
                 requiresCurrentList,
                 TableIds.fromSchema(store.ledger().getSchema()),
                 (tableName, entry) -> {
@@ -97,14 +98,14 @@ record RowStatusReader(
     }
 
     private State readLedgerState(FleetStatus fleet, byte[] key, boolean inSlice) throws SQLException {
-        Position position = fleet.getPosition(officeId);
+        Position position = fleet.getPosition(device.formatKey());
         if (position.equals(Position.NONE)) {
             return inSlice ? State.UNDELIVERED : State.ABSENT;
         } else if (!isRelayReady || fleet.source().blocked()) {
             return State.UNKNOWN;
         }
         AtomicBoolean held = new AtomicBoolean();
-        Optional<String> failure = new HeldKeyScanner(source, store.ledger(), officeId, position)
+        Optional<String> failure = new HeldKeyScanner(source, store.ledger(), device, position)
                 .scanKeys(table -> table == tableIndex, (_, heldKey) -> {
                     if (!held.get() && Arrays.equals(heldKey.get(), key)) {
                         held.set(true);
@@ -115,7 +116,8 @@ record RowStatusReader(
         } else if (!held.get()) {
             return inSlice ? State.UNDELIVERED : State.ABSENT;
         }
-        return store.ledger().isRowCurrent(officeId, tableIndex, key, position.horizon()) && hasCurrentLayout(position)
+        return store.ledger().isRowCurrent(device.officeId(), tableIndex, key, position.horizon())
+                        && hasCurrentLayout(position)
                 ? State.DELIVERED
                 : State.UNDELIVERED;
     }

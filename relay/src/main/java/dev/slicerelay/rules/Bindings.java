@@ -348,6 +348,7 @@ record Bindings(
      * @param labels those of its enum, by object id
      * @param columnIds those of all columns of its table, by name
      * @param identityColumnId that of the {@code identity_column}, if the rules have one
+     * @param regionColumnId the same for the {@code region_column}
      */
     record BoundOfficeId(
             long tableId,
@@ -360,7 +361,10 @@ record Bindings(
             Map<String, Integer> columnIds,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Integer identityColumnId) {
+            Integer identityColumnId,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer regionColumnId) {
         String formatJson() {
             return MAPPER.valueToTree(this).toString();
         }

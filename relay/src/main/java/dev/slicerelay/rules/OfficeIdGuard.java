@@ -57,7 +57,11 @@ final class OfficeIdGuard {
      * Returns the binding that follows {@code previous}, or throws {@link RulesException}. If the previous id column is gone, {@code
      * isInit} confirms that a column of the same name has the same ids.
      */
-    BoundOfficeId bindOfficeId(@Nullable BoundOfficeId previous, boolean isInit, @Nullable SourceColumn identityColumn)
+    BoundOfficeId bindOfficeId(
+            @Nullable BoundOfficeId previous,
+            boolean isInit,
+            @Nullable SourceColumn identityColumn,
+            @Nullable SourceColumn regionColumn)
             throws SQLException {
         Map<Long, String> labels = new TreeMap<>();
         if (!column.type().enumLabels().isEmpty()) {
@@ -77,11 +81,32 @@ final class OfficeIdGuard {
                 labels,
                 getKeyForm(),
                 new TreeMap<>(table.columns().stream().collect(Collectors.toMap(SourceColumn::name, SourceColumn::id))),
-                identityColumn == null ? null : identityColumn.id());
+                identityColumn == null ? null : identityColumn.id(),
+                regionColumn == null ? null : regionColumn.id());
         if (previous != null && previous.tableId() == table.id() && isInstalled()) {
             requireSameOffices(previous, current, isInit);
         }
         return current;
+    }
+
+    /** Returns {@code region}, or throws {@link RulesException} unless each change record has the same text for one of its values. */
+    SourceColumn checkRegionColumn(SourceColumn region) throws SQLException {
+        Bindings.Attribute attribute = identities.getAttribute(table, region);
+        String refusal = "";
+        if (region.id() == column.id()) {
+            refusal = "is the office id; for the edge of one office, run 'slicerelay token create --office ID --edge'";
+        } else if (!Sql.queryOneRow(
+                connection,
+                Sql.getResource(OfficeIdGuard.class, "is-region-column.sql"),
+                row -> row.getBoolean(1),
+                attribute.relationId(),
+                attribute.number())) {
+            refusal = "must be a stored column of an integer, text, uuid or enum type";
+        }
+        if (!refusal.isEmpty()) {
+            throw new RulesException(line, "the region_column " + region.name() + " " + refusal);
+        }
+        return region;
     }
 
     private KeyForm getKeyForm() {

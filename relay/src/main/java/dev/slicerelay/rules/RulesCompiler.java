@@ -176,9 +176,16 @@ public final class RulesCompiler {
         refusals.requireNone();
         resolver.keepUnresolvedBindings();
         SourceTable offices = requireNonNull(officeId).table();
-        Bindings.BoundOfficeId boundId = new OfficeIdGuard(
-                        connection, identities, officeId, file.getOfficesTable().line())
-                .bindOfficeId(previous.officeId(), !resolver.followsBindings(), resolveIdentityColumn());
+        OfficeIdGuard guard = new OfficeIdGuard(
+                connection, identities, officeId, file.getOfficesTable().line());
+        Name region = file.getRegionColumn();
+        Bindings.BoundOfficeId boundId = guard.bindOfficeId(
+                previous.officeId(),
+                !resolver.followsBindings(),
+                resolveIdentityColumn(),
+                region == null
+                        ? null
+                        : guard.checkRegionColumn(resolver.resolveColumn(file.getOfficesTable(), region)));
         return createCompilation(builder.buildSchema(offices, officeId.column(), wheres), offices, boundId, rules);
     }
 

@@ -23,6 +23,7 @@ public final class RulesFile {
     private final String text;
     private final Name officesTable;
     private final @Nullable Name identityColumn;
+    private final @Nullable Name regionColumn;
     private final List<RuleEntry> entries;
     private final List<ReferenceEntry> references;
     private final List<Exclusion> exclusions;
@@ -32,6 +33,7 @@ public final class RulesFile {
             String text,
             Name officesTable,
             @Nullable Name identityColumn,
+            @Nullable Name regionColumn,
             List<RuleEntry> entries,
             List<ReferenceEntry> references,
             List<Exclusion> exclusions,
@@ -39,6 +41,7 @@ public final class RulesFile {
         this.text = text;
         this.officesTable = officesTable;
         this.identityColumn = identityColumn;
+        this.regionColumn = regionColumn;
         this.entries = entries;
         this.references = references;
         this.exclusions = exclusions;
@@ -112,6 +115,11 @@ public final class RulesFile {
     @Nullable
     Name getIdentityColumn() {
         return identityColumn;
+    }
+
+    @Nullable
+    Name getRegionColumn() {
+        return regionColumn;
     }
 
     List<RuleEntry> getEntries() {

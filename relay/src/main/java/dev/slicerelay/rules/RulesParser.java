@@ -26,7 +26,7 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 /** Converts YAML nodes, which carry line numbers, to a {@link RulesFile}. */
 final class RulesParser {
     private static final int MAX_NAME_LENGTH = 200;
-    private static final List<String> OFFICES_KEYS = List.of("table", "identity_column");
+    private static final List<String> OFFICES_KEYS = List.of("table", "identity_column", "region_column");
     private static final List<String> REFERENCE_KEYS =
             List.of("table", "columns", "parent", "parent_columns", "where", "follow");
     private static final List<String> SELECTOR_KEYS =
@@ -57,6 +57,8 @@ final class RulesParser {
         Name offices = readName(requireField(officesNode, officeFields, "table"), "offices");
         Node identityNode = officeFields.get("identity_column");
         Name identityColumn = identityNode == null ? null : readName(identityNode, "identity_column");
+        Node regionNode = officeFields.get("region_column");
+        Name regionColumn = regionNode == null ? null : readName(regionNode, "region_column");
         Node rules = requireField(root, fields, "rules");
         if (!(rules instanceof SequenceNode sequence) || sequence.getValue().isEmpty()) {
             throw new RulesException(getLine(rules), "\"rules\" must be a list of at least one rule");
@@ -71,7 +73,7 @@ final class RulesParser {
                     .forEach((table, node) -> refusals.runStep(() -> readTableEntry(table, node, exclusions, limits)));
         }
         refusals.requireNone();
-        return new RulesFile(text, offices, identityColumn, entries, references, exclusions, limits);
+        return new RulesFile(text, offices, identityColumn, regionColumn, entries, references, exclusions, limits);
     }
 
     private <T> List<T> readList(@Nullable Node node, String key, Function<Node, T> readElement) {

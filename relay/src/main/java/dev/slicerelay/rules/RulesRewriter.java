@@ -60,7 +60,7 @@ public final class RulesRewriter {
                 : listScalars(offices, "table").getFirst();
         rewriteTable(officesTable);
         if (!offices.equals(officesTable)) {
-            rewriteColumns(toName(officesTable), listScalars(offices, "identity_column"));
+            rewriteColumns(toName(officesTable), listScalars(offices, "identity_column", "region_column"));
         }
         // This is the order in which RulesParser numbers the predicates.
         for (Node entry : listValues(root, "rules", "references")) {

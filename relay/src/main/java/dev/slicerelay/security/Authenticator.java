@@ -1,26 +1,40 @@
 package dev.slicerelay.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlReplica;
 import dev.slicerelay.delivery.WriteStreams;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.protocol.AccessMessage;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
+import dev.slicerelay.protocol.TokenClaim;
+import dev.slicerelay.protocol.TokenHolder;
+import dev.slicerelay.protocol.TokenKeys;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
 
 /** Checks credentials against a relay's copy of the control log. Thread-safe. */
-public final class Authenticator implements ControlReplica.Listener {
+public final class Authenticator implements AccessControl, ControlReplica.Listener {
     private final ControlReplica replica;
     private final CredentialIndex index = new CredentialIndex();
     private final List<Consumer<Predicate<String>>> changeListeners = new CopyOnWriteArrayList<>();
@@ -39,12 +53,18 @@ public final class Authenticator implements ControlReplica.Listener {
     @Override
     public void applyChanges(long installationId, Collection<ControlEntry> removed, Collection<ControlEntry> added) {
         index.applyChanges(installationId, removed, added);
-        Set<@Nullable String> officeIds = new HashSet<>();
-        Stream.concat(removed.stream(), added.stream())
-                .filter(entry -> entry.officeId() != null || entry.hasKind(ControlEntry.CERTIFICATE))
-                .forEach(entry -> officeIds.add(entry.officeId()));
-        if (!officeIds.isEmpty()) {
-            notifyListeners(officeIds.contains(null) ? _ -> true : officeIds::contains);
+        List<ControlEntry> changed =
+                Stream.concat(removed.stream(), added.stream()).toList();
+        Set<String> officeIds = changed.stream()
+                .map(CredentialIndex::findOfficeId)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        if (changed.stream()
+                .anyMatch(entry -> entry.officeId() == null
+                        && (entry.hasKind(ControlEntry.CERTIFICATE) || CredentialIndex.isEdgeRevocation(entry)))) {
+            notifyListeners(_ -> true);
+        } else if (!officeIds.isEmpty()) {
+            notifyListeners(officeIds::contains);
         }
     }
 
@@ -59,24 +79,136 @@ public final class Authenticator implements ControlReplica.Listener {
         return index.getSettings();
     }
 
-    /** See {@link ControlReplica#isExpired}. */
+    /** See {@link ControlReplica#getBatchNumber}. */
+    public long getBatchNumber() {
+        return replica.getBatchNumber();
+    }
+
+    @Override
+    public List<TlsIdentity> listIdentities() {
+        return getSettings().identities();
+    }
+
+    @Override
     public boolean isExpired() {
         return replica.isExpired();
     }
 
-    /** Adds a listener that receives a test for the office ids whose access may have changed. It must not block. */
+    @Override
     public void addChangeListener(Consumer<Predicate<String>> listener) {
         changeListeners.add(listener);
     }
 
-    /** Runs {@code callback} on {@code executor}, with the result of {@link ControlReplica#requestRefresh}. */
+    @Override
     public void requestRefresh(Executor executor, Consumer<Boolean> callback) {
         var _ = replica.requestRefresh().thenAccept(fresh -> executor.execute(() -> callback.accept(fresh)));
     }
 
-    /** See {@link ControlReplica#awaitRefresh}. */
+    @Override
     public boolean awaitRefresh() {
         return replica.awaitRefresh();
+    }
+
+    @Override
+    public List<PublicCredential> listCredentials(String officeId) {
+        CredentialIndex.Edges edges = index.findEdges(officeId);
+        long issuedMicros = replica.getSourceMicros();
+        String fingerprint = getSettings().getFingerprint();
+        return index.listCredentials(officeId).stream()
+                .flatMap(credential -> credential.token().listAcceptedHashes().stream()
+                        .map(TokenKeys::new)
+                        .map(keys -> new PublicCredential(
+                                credential.holder(),
+                                keys.deriveKeyId(),
+                                derivePublicKey(keys),
+                                AccessMessage.Permit.create(keys, edges.regionId(), issuedMicros, edges.revokedKeys()),
+                                credential.grant(),
+                                credential.rotation() != null
+                                        || credential.token().nextHash() != null
+                                        || !credential.token().fingerprint().equals(fingerprint))))
+                .toList();
+    }
+
+    @Override
+    public Set<String> listRegionOffices(String regionId) {
+        return index.listRegionOffices(regionId);
+    }
+
+    /** The claim must have the secret itself, so the hashes in a leaked backup admit no edge. */
+    @Override
+    public Optional<PublicCredential> findCredential(TokenClaim claim) {
+        return decryptToken(claim)
+                .flatMap(_ -> listCredentials(PublicCredential.findOfficeId(claim.kind(), claim.subject())).stream()
+                        .filter(credential -> credential.matchesClaim(claim))
+                        .findAny());
+    }
+
+    @Override
+    public CompletableFuture<ClaimVerdict> submitClaim(TokenClaim claim, String fingerprint) {
+        return submitClaim(claim, fingerprint, _ -> Optional.empty());
+    }
+
+    /** {@code scopeCheck} returns why the edge that asks may not admit a valid token. It may run on any thread. */
+    public CompletableFuture<ClaimVerdict> submitClaim(
+            TokenClaim claim, String fingerprint, Function<PublicCredential, Optional<String>> scopeCheck) {
+        // After a refresh, the edge has been sent every credential that the verdict depends on.
+        return replica.requestRefresh().thenApplyAsync(isFresh -> {
+            Token token = decryptToken(claim).orElse(null);
+            PublicCredential credential = findCredential(claim).orElse(null);
+            if (token == null || credential == null) {
+                return isFresh
+                        ? refuseClaim(claim, fingerprint)
+                        : ClaimVerdict.fromOutcome(ClaimVerdict.Outcome.UNKNOWN);
+            }
+            return scopeCheck
+                    .apply(credential)
+                    .map(detail -> new ClaimVerdict(ClaimVerdict.Outcome.OUTSIDE_SCOPE, detail.getBytes(UTF_8)))
+                    .or(() -> new OfficeAccess(this, token)
+                            .pollReplacementToken()
+                            .map(replacement -> new ClaimVerdict(
+                                    ClaimVerdict.Outcome.REPLACED,
+                                    AccessMessage.ReplacementToken.create(token, claim, replacement)
+                                            .encryptedToken())))
+                    .orElse(ClaimVerdict.fromOutcome(ClaimVerdict.Outcome.VALID));
+        });
+    }
+
+    @Override
+    public void recordUse(PublicCredential credential) {
+        replica.queueUse(credential.holder().tokenKey());
+    }
+
+    /** Notes a connection that an edge has reported, if {@code officeId} has a token with {@code tokenKey}. */
+    public void recordUse(String officeId, String tokenKey) {
+        if (index.listCredentials(officeId).stream()
+                .anyMatch(credential -> credential.key().equals(tokenKey))) {
+            replica.queueUse(tokenKey);
+        }
+    }
+
+    /** Returns whether {@code device} has no name, or has had a token. */
+    public boolean hasDevice(DeviceId device) {
+        return device.device().isEmpty()
+                || index.listKnownTokens(device.officeId()).stream()
+                        .anyMatch(token -> device.device().equals(token.device()));
+    }
+
+    /**
+     * Returns the certificates of {@code edge}, one for each of {@link #listIdentities}, without a private key. {@code tag} shows that
+     * {@code publicKey} is the edge's own, and not that of a parent which has passed the request on.
+     */
+    public List<TlsIdentity> signCertificates(TokenHolder edge, byte[] publicKey, byte[] tag) {
+        if (index.listCredentials(PublicCredential.findOfficeId(edge.kind(), edge.subject())).stream()
+                .filter(credential -> credential.holder().equals(edge))
+                .flatMap(credential -> credential.token().listAcceptedHashes().stream())
+                .noneMatch(hash -> new TokenKeys(hash).verifyTag(TokenKeys.Purpose.CERTIFICATE, publicKey, tag))) {
+            throw new MalformedDataException(
+                    "the request for a certificate is not from the holder of the edge's token");
+        }
+        return listIdentities().stream()
+                .map(identity -> new TlsIdentity(
+                        identity.signEdgeCertificate(edge, publicKey), new byte[0], identity.certificate()))
+                .toList();
     }
 
     /** Returns the access that {@code hello} claims over a connection with the certificate {@code fingerprint}. */
@@ -92,7 +224,7 @@ public final class Authenticator implements ControlReplica.Listener {
      * source, and that another relay still knows. A revocation of format 6 has no hashes, so there that needs {@code mayHaveLostPosition}.
      */
     public boolean mayBeLost(Message.Hello hello, boolean mayHaveLostPosition) {
-        return !index.hasEndedSecret(hello.officeId(), Token.computeDigest(hello.secret()))
+        return !index.hasEndedSecret(hello.officeId(), Token.computeDigest(hello.secret())::equals)
                 && (replica.provesRevocations() || (mayHaveLostPosition && !index.hasRevokedOffice(hello.officeId())));
     }
 
@@ -102,16 +234,61 @@ public final class Authenticator implements ControlReplica.Listener {
     }
 
     Optional<CredentialIndex.Credential> findCredential(Token token) {
-        return index.findCredential(token.officeId(), Token.computeDigest(token.getSecretBytes()));
+        return index.findCredential(
+                        PublicCredential.findOfficeId(token.kind(), token.officeId()), token.computeSecretHash())
+                .filter(credential -> credential.holder().kind() == token.kind());
+    }
+
+    /** Returns the permit for a direct connection, which needs no tag, unless no edge can have served {@code officeId} wrongly. */
+    Optional<AccessMessage.Permit> findPermit(String officeId) {
+        CredentialIndex.Edges edges = index.findEdges(officeId);
+        return Optional.of(new AccessMessage.Permit(
+                        edges.regionId(), replica.getSourceMicros(), edges.revokedKeys(), new byte[0]))
+                .filter(_ -> index.hasRegionEdge() || !edges.revokedKeys().isEmpty());
+    }
+
+    private Optional<Token> decryptToken(TokenClaim claim) {
+        return index.listCredentials(PublicCredential.findOfficeId(claim.kind(), claim.subject())).stream()
+                .flatMap(credential -> credential.token().listAcceptedHashes().stream())
+                .filter(hash -> new TokenKeys(hash).deriveKeyId() == claim.keyId())
+                .findAny()
+                .flatMap(claim::decryptToken);
+    }
+
+    /** See {@link #mayBeLost}. */
+    private ClaimVerdict refuseClaim(TokenClaim claim, String fingerprint) {
+        if (claim.hasPosition()
+                && !index.hasEndedSecret(
+                        PublicCredential.findOfficeId(claim.kind(), claim.subject()),
+                        hash -> new TokenKeys(hash).deriveKeyId() == claim.keyId())) {
+            return ClaimVerdict.fromOutcome(ClaimVerdict.Outcome.UNKNOWN);
+        }
+        return listIdentities().stream()
+                .filter(identity -> identity.computeFingerprint().equals(fingerprint))
+                .findAny()
+                .map(identity -> new ClaimVerdict(ClaimVerdict.Outcome.INVALID, identity.signRefusal(claim)))
+                .orElse(ClaimVerdict.fromOutcome(ClaimVerdict.Outcome.UNKNOWN));
+    }
+
+    /** The JDK derives no public key from a private one. */
+    private static byte[] derivePublicKey(TokenKeys keys) {
+        try {
+            return SubjectPublicKeyInfoFactory.createSubjectPublicKeyInfo(
+                            new Ed25519PrivateKeyParameters(keys.deriveKey(TokenKeys.Purpose.PROOF))
+                                    .generatePublicKey())
+                    .getEncoded();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Applies {@code update} to the stored form of {@code token}, unless that is invalid by then. */
     void queueUpdate(Token token, UnaryOperator<StoredToken> update) {
-        replica.queueWrite(() ->
-                findCredential(token)
-                        .map(credential -> update.apply(credential.token()).toEntry(credential.key(), token.officeId()))
-                        .stream()
-                        .toList());
+        replica.queueWrite(() -> findCredential(token)
+                .map(credential -> update.apply(credential.token())
+                        .toEntry(credential.key(), token.kind() == Token.Kind.REGION_EDGE ? null : token.officeId()))
+                .stream()
+                .toList());
     }
 
     private void notifyListeners(Predicate<String> isAffected) {

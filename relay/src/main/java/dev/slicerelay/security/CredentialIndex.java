@@ -1,41 +1,70 @@
 package dev.slicerelay.security;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.OfficeClaim;
 import dev.slicerelay.control.OfficeIdentity;
 import dev.slicerelay.delivery.Grant;
+import dev.slicerelay.protocol.TokenHolder;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The credentials of the control log, by office. A change or a lookup costs as much as one office's entries. Thread-safe. */
 final class CredentialIndex {
     private final Map<String, List<ControlEntry>> entriesByOffice = new HashMap<>();
     private final Map<String, ControlEntry> sharedEntries = new HashMap<>();
+    private final Map<String, String> regionIdsByOffice = new HashMap<>();
+    private final Map<String, Set<String>> officesByRegion = new HashMap<>();
+    private Map<String, List<String>> revokedKeysByRegion = Map.of();
+    private boolean hasRegionEdge;
     private volatile @Nullable SecuritySettings settings;
 
     /** A valid token. {@code rotation} is null unless one is pending. */
-    record Credential(String key, StoredToken token, StoredToken.@Nullable Rotation rotation, Grant grant) {}
+    record Credential(TokenHolder holder, StoredToken token, StoredToken.@Nullable Rotation rotation, Grant grant) {
+        String key() {
+            return holder.tokenKey();
+        }
+    }
+
+    /** The region of an office, and the revoked edges of that region and that office. See {@link dev.slicerelay.protocol.AccessMessage.Permit}. */
+    record Edges(String regionId, List<String> revokedKeys) {}
 
     synchronized void applyChanges(
             long installationId, Collection<ControlEntry> removed, Collection<ControlEntry> added) {
         for (ControlEntry entry : removed) {
             sharedEntries.remove(entry.key());
-            entriesByOffice.computeIfPresent(entry.officeId(), (_, entries) -> {
+            if (entry.hasKind(ControlEntry.OFFICE)) {
+                setRegion(requireNonNull(entry.officeId()), "");
+            }
+            entriesByOffice.computeIfPresent(findOfficeId(entry), (_, entries) -> {
                 entries.removeIf(other -> other.key().equals(entry.key()));
                 return entries.isEmpty() ? null : entries;
             });
         }
         for (ControlEntry entry : added) {
-            if (entry.officeId() != null) {
+            String officeId = findOfficeId(entry);
+            // The text test spares an installation without regions the parsing.
+            if (entry.hasKind(ControlEntry.OFFICE) && entry.value().contains("regionId")) {
+                setRegion(
+                        requireNonNull(officeId),
+                        entry.parseValue(OfficeIdentity.class).regionId());
+            }
+            if (officeId != null) {
                 entriesByOffice
-                        .computeIfAbsent(entry.officeId(), _ -> new ArrayList<>(4))
+                        .computeIfAbsent(officeId, _ -> new ArrayList<>(4))
                         .add(entry);
             } else if (entry.hasKind(ControlEntry.CERTIFICATE) || entry.hasKind(ControlEntry.SECRETS)) {
                 sharedEntries.put(entry.key(), entry);
@@ -43,6 +72,74 @@ final class CredentialIndex {
         }
         settings = SecuritySettings.fromEntries(installationId, sharedEntries.values())
                 .orElse(settings);
+        if (Stream.concat(removed.stream(), added.stream())
+                .anyMatch(entry -> AccessControl.REGION_EDGES.equals(findOfficeId(entry)))) {
+            List<ControlEntry> entries = listEntries(AccessControl.REGION_EDGES);
+            revokedKeysByRegion = listRevokedEdges(entries)
+                    .collect(Collectors.groupingBy(
+                            TokenHolder::regionId, Collectors.mapping(TokenHolder::tokenKey, Collectors.toList())));
+            hasRegionEdge = !revokedKeysByRegion.isEmpty()
+                    || entries.stream().anyMatch(entry -> entry.hasKind(ControlEntry.TOKEN));
+        }
+    }
+
+    /** Returns the office id under which {@code entry} is indexed, {@link AccessControl#REGION_EDGES}, or null if it is about no token. */
+    static @Nullable String findOfficeId(ControlEntry entry) {
+        boolean isAboutToken =
+                entry.hasKind(ControlEntry.TOKEN) || entry.hasKind(ControlEntry.ROTATION) || isEdgeRevocation(entry);
+        return entry.officeId() == null && isAboutToken ? AccessControl.REGION_EDGES : entry.officeId();
+    }
+
+    static boolean isEdgeRevocation(ControlEntry entry) {
+        return entry.hasKind(ControlEntry.REVOCATION)
+                && entry.parseValue(StoredToken.class).edge() != null;
+    }
+
+    synchronized Set<String> listRegionOffices(String regionId) {
+        return Set.copyOf(officesByRegion.getOrDefault(regionId, Set.of()));
+    }
+
+    synchronized Edges findEdges(String officeId) {
+        String regionId = regionIdsByOffice.getOrDefault(officeId, "");
+        return officeId.equals(AccessControl.REGION_EDGES)
+                ? new Edges("", List.of())
+                : new Edges(
+                        regionId,
+                        Stream.concat(
+                                        revokedKeysByRegion.getOrDefault(regionId, List.of()).stream(),
+                                        listRevokedEdges(listEntries(officeId)).map(TokenHolder::tokenKey))
+                                .toList());
+    }
+
+    /** Returns whether any region has had an edge. */
+    synchronized boolean hasRegionEdge() {
+        return hasRegionEdge;
+    }
+
+    /** Returns the present and the revoked tokens of {@code officeId}. A revocation from format 6 has no values. */
+    List<StoredToken> listKnownTokens(String officeId) {
+        return listEntries(officeId).stream()
+                .filter(entry -> entry.hasKind(ControlEntry.TOKEN) || entry.hasKind(ControlEntry.REVOCATION))
+                .map(entry -> entry.parseValue(StoredToken.class))
+                .toList();
+    }
+
+    private void setRegion(String officeId, String regionId) {
+        officesByRegion.computeIfPresent(regionIdsByOffice.remove(officeId), (_, officeIds) -> {
+            officeIds.remove(officeId);
+            return officeIds.isEmpty() ? null : officeIds;
+        });
+        if (!regionId.isEmpty()) {
+            regionIdsByOffice.put(officeId, regionId.intern());
+            officesByRegion.computeIfAbsent(regionId, _ -> new HashSet<>()).add(officeId);
+        }
+    }
+
+    private static Stream<TokenHolder> listRevokedEdges(List<ControlEntry> entries) {
+        return entries.stream()
+                .filter(CredentialIndex::isEdgeRevocation)
+                .sorted(Comparator.comparing(ControlEntry::key))
+                .map(entry -> entry.parseValue(StoredToken.class).describeHolder(entry.key(), entry.officeId()));
     }
 
     SecuritySettings getSettings() {
@@ -66,15 +163,14 @@ final class CredentialIndex {
     }
 
     /**
-     * Returns whether a revocation or a rotation has ended the secret of {@code secretHash}, which is not valid. A revocation from format 6
+     * Returns whether a revocation or a rotation has ended the secret whose hash passes {@code isSecretHash}, which is not valid. A revocation from format 6
      * has no hashes, and ends every secret of an office that has had no token since.
      */
-    boolean hasEndedSecret(String officeId, String secretHash) {
-        List<String> hashes = listEntries(officeId).stream()
-                .filter(entry -> entry.hasKind(ControlEntry.TOKEN) || entry.hasKind(ControlEntry.REVOCATION))
-                .flatMap(entry -> entry.parseValue(StoredToken.class).listHashes().stream())
+    boolean hasEndedSecret(String officeId, Predicate<String> isSecretHash) {
+        List<String> hashes = listKnownTokens(officeId).stream()
+                .flatMap(token -> token.listHashes().stream())
                 .toList();
-        return hashes.isEmpty() ? hasRevokedOffice(officeId) : hashes.contains(secretHash);
+        return hashes.isEmpty() ? hasRevokedOffice(officeId) : hashes.stream().anyMatch(isSecretHash);
     }
 
     List<Credential> listCredentials(String officeId) {
@@ -98,13 +194,16 @@ final class CredentialIndex {
         StoredToken token = entry.parseValue(StoredToken.class);
         StoredToken.Rotation rotation =
                 findValue(entries, StoredToken.Rotation.formatKey(entry.key()), StoredToken.Rotation.class);
-        Grant grant = findGrant(entry, entries);
+        Grant grant = entry.officeId() == null
+                ? Grant.UNRESTRICTED
+                : findGrant(entry, entries).withDevice(requireNonNullElse(token.device(), ""));
         boolean isSuperseded = !grant.ownsOfficeId()
                 && entries.stream()
                         .anyMatch(other -> other.hasKind(ControlEntry.TOKEN)
+                                && other.parseValue(StoredToken.class).edge() == null
                                 && findGrant(other, entries).ownsOfficeId());
         return new Credential(
-                entry.key(),
+                token.describeHolder(entry.key(), entry.officeId()),
                 token,
                 token.awaitsRotation(rotation) ? rotation : null,
                 isSuperseded ? grant.markSuperseded() : grant);

@@ -141,6 +141,8 @@ public final class EarlierFiles {
                         nextHash,
                         nextHash == null ? null : nonce,
                         null,
+                        null,
+                        null,
                         null)
                 .toEntry(key, officeId));
     }

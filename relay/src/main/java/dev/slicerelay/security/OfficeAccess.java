@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.protocol.AccessMessage;
 import dev.slicerelay.protocol.Token;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
@@ -26,6 +27,7 @@ public final class OfficeAccess {
     private Token token;
     private @Nullable Token offeredToken;
     private boolean heldTokenRecorded;
+    private AccessMessage.@Nullable Permit sentPermit;
 
     OfficeAccess(Authenticator authenticator, Token token) {
         this.authenticator = authenticator;
@@ -35,6 +37,14 @@ public final class OfficeAccess {
     /** Returns nothing unless the token is valid for its office, according to the latest copy of the credentials. */
     public Optional<Grant> findGrant() {
         return authenticator.findCredential(token).map(CredentialIndex.Credential::grant);
+    }
+
+    /** Returns a permit to send to the office, unless it names the same edges as the last. Call it again after any change. */
+    public Optional<AccessMessage.Permit> pollPermit() {
+        Optional<AccessMessage.Permit> permit =
+                authenticator.findPermit(token.officeId()).filter(found -> !found.namesSameEdges(sentPermit));
+        sentPermit = permit.orElse(sentPermit);
+        return permit;
     }
 
     /** Returns a token to send to the office, once. Call it again after a confirmation and after any change. */
@@ -62,6 +72,7 @@ public final class OfficeAccess {
             secret = HexFormat.of().formatHex(nextSecret);
         }
         Token replacement = new Token(
+                token.kind(),
                 token.officeId(),
                 token.installationId(),
                 secret,

@@ -71,7 +71,8 @@ public final class SecurityStore {
             List<String> officeIds = log.readEntries(ControlEntry.TOKEN, null).stream()
                     .filter(entry ->
                             !entry.parseValue(StoredToken.class).fingerprint().equals(fingerprint))
-                    .map(ControlEntry::officeId)
+                    .map(entry -> entry.parseValue(StoredToken.class).describeHolder(entry.key(), entry.officeId()))
+                    .map(holder -> holder.kind() == Token.Kind.OFFICE ? holder.subject() : "the edge of " + holder)
                     .distinct()
                     .sorted()
                     .toList();

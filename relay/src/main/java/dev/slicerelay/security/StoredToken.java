@@ -1,6 +1,13 @@
 package dev.slicerelay.security;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.control.ControlEntry;
+import dev.slicerelay.control.OfficeClaim;
+import dev.slicerelay.control.OfficeRegion;
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.protocol.TokenHolder;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +33,12 @@ record StoredToken(
         @Nullable String nextHash,
         @Nullable String nextNonce,
         @Nullable String completedNonce,
-        @Nullable String previousHash) {
+        @Nullable String previousHash,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String device,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Edge edge) {
+    /** Marks the token of an edge. With a {@code region}, its entry has no office id. */
+    record Edge(@Nullable OfficeRegion region) {}
+
     /** The value of a {@link ControlEntry#ROTATION} entry. The next secret is HMAC-SHA256(secret, nonce). */
     record Rotation(String nonce) {
         static String formatKey(String tokenKey) {
@@ -41,7 +53,42 @@ record StoredToken(
         }
     }
 
-    ControlEntry toEntry(String key, String officeId) {
+    static StoredToken create(
+            Token token, long createdMicros, OfficeClaim claim, @Nullable String device, @Nullable Edge edge) {
+        return new StoredToken(
+                createdMicros,
+                claim.identity(),
+                claim.rowDigest(),
+                0,
+                token.computeSecretHash(),
+                token.fingerprint(),
+                null,
+                null,
+                null,
+                null,
+                device,
+                edge);
+    }
+
+    /** {@code key} and {@code officeId} are those of its entry. */
+    TokenHolder describeHolder(String key, @Nullable String officeId) {
+        OfficeRegion region = edge == null ? null : edge.region();
+        return region != null
+                ? new TokenHolder(key, Token.Kind.REGION_EDGE, region.name(), region.id())
+                : new TokenHolder(
+                        key, edge == null ? Token.Kind.OFFICE : Token.Kind.OFFICE_EDGE, requireNonNull(officeId), "");
+    }
+
+    boolean isForRegion(String name) {
+        return edge != null && edge.region() != null && edge.region().name().equals(name);
+    }
+
+    /** Returns the hashes of its valid secrets. */
+    List<String> listAcceptedHashes() {
+        return nextHash == null ? List.of(hash) : List.of(hash, nextHash);
+    }
+
+    ControlEntry toEntry(String key, @Nullable String officeId) {
         return ControlEntry.create(
                 key, ControlEntry.TOKEN, 2 * generation + (nextHash == null ? 0 : 1), officeId, this);
     }
@@ -72,7 +119,9 @@ record StoredToken(
                 offeredHash,
                 nonce,
                 completedNonce,
-                previousHash);
+                previousHash,
+                device,
+                edge);
     }
 
     /** Returns the token after its office has stored the secret of {@code heldHash} and {@code pinned}. The next secret ends the earlier one. */
@@ -88,7 +137,9 @@ record StoredToken(
                         null,
                         null,
                         nextNonce,
-                        hash)
+                        hash,
+                        device,
+                        edge)
                 : new StoredToken(
                         createdMicros,
                         identity,
@@ -99,6 +150,8 @@ record StoredToken(
                         nextHash,
                         nextNonce,
                         completedNonce,
-                        previousHash);
+                        previousHash,
+                        device,
+                        edge);
     }
 }

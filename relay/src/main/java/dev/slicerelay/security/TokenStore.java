@@ -1,13 +1,17 @@
 package dev.slicerelay.security;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.slicerelay.capture.OfficeTracking;
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.control.OfficeClaim;
 import dev.slicerelay.control.OfficeIdentity;
+import dev.slicerelay.control.OfficeRegion;
 import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -27,6 +31,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +46,7 @@ public final class TokenStore {
     /**
      * A valid token.
      *
+     * @param officeId see {@link Token#officeId}
      * @param rotationPending whether the office has yet to store a new secret or the current certificate's fingerprint
      * @param lastConnectedAt when an office last opened a connection with it, or null
      * @param officeExists whether the office had a row at the latest horizon that a relay has read
@@ -55,7 +61,9 @@ public final class TokenStore {
             @Nullable Instant lastConnectedAt,
             boolean officeExists,
             boolean suspended,
-            boolean paused) {}
+            boolean paused,
+            String device,
+            Token.Kind kind) {}
 
     /** {@code branch} is equal for the tokens that are known to belong to one branch. */
     private record ListedToken(TokenInfo info, String key, String hash, String branch, boolean hasDeclaredSuspension) {
@@ -71,9 +79,40 @@ public final class TokenStore {
 
     /** Creates a token for the row of {@code offices} with key {@code officeId}. Its other tokens stay valid. */
     public Token createToken(Table offices, String officeId) throws SQLException {
+        return createOfficeToken(offices, officeId, null, null);
+    }
+
+    /** As {@link #createToken}, for the office's device named {@code device}. */
+    public Token createDeviceToken(Table offices, String officeId, String device) throws SQLException {
+        return createOfficeToken(offices, officeId, DeviceId.checkName(device), null);
+    }
+
+    /** As {@link #createToken}, for an edge that serves the office's devices. */
+    public Token createOfficeEdgeToken(Table offices, String officeId) throws SQLException {
+        return createOfficeToken(offices, officeId, null, new StoredToken.Edge(null));
+    }
+
+    /** Creates a token for an edge that serves the offices whose {@code region_column} equals {@code region}. */
+    public Token createRegionToken(String region) throws SQLException {
+        OfficeTracking.trackPresent(source);
+        return security.runLocked(log -> {
+            requireFormat7(log);
+            OfficeRegion resolved = OfficeRegion.resolve(log.getConnection(), region);
+            Token token = generateToken(Token.Kind.REGION_EDGE, resolved.name(), SecurityStore.readSettings(log));
+            log.appendEntries(List.of(StoredToken.create(
+                            token, readMicros(log), new OfficeClaim(null, null), null, new StoredToken.Edge(resolved))
+                    .toEntry(generateKey(), null)));
+            return token;
+        });
+    }
+
+    private Token createOfficeToken(
+            Table offices, String officeId, @Nullable String device, StoredToken.@Nullable Edge edge)
+            throws SQLException {
         // After the tracking, so that the id has the spelling of its identity.
         OfficeTracking.trackPresent(source);
-        return insertTokens(List.of(resolveOfficeId(offices, officeId))).getFirst();
+        return insertTokens(List.of(resolveOfficeId(offices, officeId)), device, edge)
+                .getFirst();
     }
 
     /** Returns the text form of the key of {@code offices} that equals {@code officeId}. */
@@ -109,7 +148,7 @@ public final class TokenStore {
                             .isEmpty())
                     .toList();
         }
-        return insertTokens(officeIds);
+        return insertTokens(officeIds, null, null);
     }
 
     public List<TokenInfo> listTokens() throws SQLException {
@@ -129,7 +168,34 @@ public final class TokenStore {
         });
     }
 
-    /** Revokes every token of an office, also any that a restore has taken from the source, and returns the number of the others. */
+    /** Revokes the tokens of one device, and returns their number. */
+    public int revokeDeviceTokens(DeviceId device) throws SQLException {
+        return revokeTokens(device.officeId(), token -> device.device().equals(token.device()));
+    }
+
+    /** Revokes the tokens of the edges of the region that {@code token list} names {@code region}, and returns their number. */
+    public int revokeRegionTokens(String region) throws SQLException {
+        return revokeTokens(null, token -> token.isForRegion(region));
+    }
+
+    private int revokeTokens(@Nullable String officeId, Predicate<StoredToken> condition) throws SQLException {
+        return security.runLocked(log -> {
+            List<ControlEntry> revocations = selectTokens(log, officeId, condition).stream()
+                    .map(ControlEntry::createRevocation)
+                    .toList();
+            log.appendEntries(revocations);
+            return revocations.size();
+        });
+    }
+
+    private static List<ControlEntry> selectTokens(
+            ControlLog log, @Nullable String officeId, Predicate<StoredToken> condition) throws SQLException {
+        return log.readEntries(ControlEntry.TOKEN, officeId).stream()
+                .filter(entry -> condition.test(entry.parseValue(StoredToken.class)))
+                .toList();
+    }
+
+    /** Revokes every token of an office, of its devices and of its edges, also any that a restore has taken from the source, and returns the number of the others. */
     public int revokeOfficeTokens(String officeId) throws SQLException {
         return security.runLocked(log -> {
             List<ControlEntry> entries = log.readEntries(ControlEntry.TOKEN, officeId).stream()
@@ -177,20 +243,30 @@ public final class TokenStore {
 
     /** Makes relays replace the secrets of an office's tokens when it is next connected, and returns their number. */
     public int rotateOfficeTokens(String officeId) throws SQLException {
-        return rotateTokens(officeId);
+        return rotateTokens(officeId, _ -> true);
+    }
+
+    /** As {@link #rotateOfficeTokens}, for one device. */
+    public int rotateDeviceTokens(DeviceId device) throws SQLException {
+        return rotateTokens(device.officeId(), token -> device.device().equals(token.device()));
+    }
+
+    /** As {@link #rotateOfficeTokens}, for the edges of one region. */
+    public int rotateRegionTokens(String region) throws SQLException {
+        return rotateTokens(null, token -> token.isForRegion(region));
     }
 
     /** As {@link #rotateOfficeTokens}, for every office. */
     public int rotateAllTokens() throws SQLException {
-        return rotateTokens(null);
+        return rotateTokens(null, _ -> true);
     }
 
-    private int rotateTokens(@Nullable String officeId) throws SQLException {
+    private int rotateTokens(@Nullable String officeId, Predicate<StoredToken> condition) throws SQLException {
         return security.runLocked(log -> {
             Map<String, StoredToken.Rotation> rotations = log.readEntries(ControlEntry.ROTATION, officeId).stream()
                     .collect(
                             Collectors.toMap(ControlEntry::key, entry -> entry.parseValue(StoredToken.Rotation.class)));
-            List<ControlEntry> tokens = log.readEntries(ControlEntry.TOKEN, officeId);
+            List<ControlEntry> tokens = selectTokens(log, officeId, condition);
             log.appendEntries(tokens.stream()
                     .filter(token -> !token.parseValue(StoredToken.class)
                             .awaitsRotation(rotations.get(StoredToken.Rotation.formatKey(token.key()))))
@@ -211,6 +287,7 @@ public final class TokenStore {
         OfficeTracking.tryTrackPresent(source);
         return security.runLocked(log -> {
             List<ListedToken> selected = readTokens(log, officeId).stream()
+                    .filter(token -> token.info().kind() != Token.Kind.REGION_EDGE)
                     .collect(Collectors.groupingBy(token -> token.info().officeId()))
                     .values()
                     .stream()
@@ -272,7 +349,7 @@ public final class TokenStore {
                 row -> new ListedToken(
                         new TokenInfo(
                                 row.getLong(1),
-                                row.getString(2),
+                                requireNonNullElse(row.getString(15), row.getString(2)),
                                 Instant.EPOCH.plus(row.getLong(3), ChronoUnit.MICROS),
                                 row.getBoolean(4),
                                 row.getObject(5) == null
@@ -280,7 +357,11 @@ public final class TokenStore {
                                         : row.getTimestamp(5).toInstant(),
                                 row.getBoolean(6),
                                 row.getBoolean(7),
-                                row.getBoolean(8)),
+                                row.getBoolean(8),
+                                row.getString(13),
+                                row.getString(15) != null
+                                        ? Token.Kind.REGION_EDGE
+                                        : row.getBoolean(14) ? Token.Kind.OFFICE_EDGE : Token.Kind.OFFICE),
                         row.getString(9),
                         row.getString(10),
                         row.getString(11),
@@ -319,33 +400,25 @@ public final class TokenStore {
         return id -> spellings.getOrDefault(foldCase.apply(id), id);
     }
 
-    private List<Token> insertTokens(List<String> officeIds) throws SQLException {
+    private List<Token> insertTokens(List<String> officeIds, @Nullable String device, StoredToken.@Nullable Edge edge)
+            throws SQLException {
         List<Token> tokens = new ArrayList<>();
         try (Connection connection = source.getConnection()) {
             ControlLog log = ControlLog.open(connection);
             Map<String, OfficeClaim.Office> offices = OfficeClaim.readOffices(log, officeIds);
             log.runLocked(() -> {
                 SecuritySettings settings = SecurityStore.readSettings(log);
-                String fingerprint = settings.getFingerprint();
-                long nowMicros = Sql.queryLong(connection, "SELECT slicerelay.to_micros(now())");
+                if (device != null || edge != null) {
+                    requireFormat7(log);
+                }
+                long nowMicros = readMicros(log);
                 List<ControlEntry> entries = new ArrayList<>();
                 for (String officeId : officeIds) {
-                    Token token =
-                            new Token(officeId, settings.installationId(), SecurityStore.generateSecret(), fingerprint);
+                    Token token = generateToken(
+                            edge == null ? Token.Kind.OFFICE : Token.Kind.OFFICE_EDGE, officeId, settings);
                     OfficeClaim claim = log.isFormat6() ? new OfficeClaim(null, null) : getClaim(offices, officeId);
-                    String hash = Token.computeDigest(token.getSecretBytes());
                     tokens.add(token);
-                    entries.add(new StoredToken(
-                                    nowMicros,
-                                    claim.identity(),
-                                    claim.rowDigest(),
-                                    0,
-                                    hash,
-                                    fingerprint,
-                                    null,
-                                    null,
-                                    null,
-                                    null)
+                    entries.add(StoredToken.create(token, nowMicros, claim, device, edge)
                             .toEntry(generateKey(), officeId));
                 }
                 log.appendClaims(entries);
@@ -353,6 +426,22 @@ public final class TokenStore {
             });
         }
         return tokens;
+    }
+
+    private static Token generateToken(Token.Kind kind, String subject, SecuritySettings settings) {
+        return new Token(
+                kind, subject, settings.installationId(), SecurityStore.generateSecret(), settings.getFingerprint());
+    }
+
+    private static long readMicros(ControlLog log) throws SQLException {
+        return Sql.queryLong(log.getConnection(), "SELECT slicerelay.to_micros(now())");
+    }
+
+    private static void requireFormat7(ControlLog log) {
+        if (log.isFormat6()) {
+            throw new ConfigurationException(
+                    "edges and devices need the source's new format; upgrade every relay, and then run 'slicerelay init'");
+        }
     }
 
     private static OfficeClaim getClaim(Map<String, OfficeClaim.Office> offices, String officeId) {

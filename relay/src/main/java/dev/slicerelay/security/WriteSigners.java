@@ -2,8 +2,8 @@ package dev.slicerelay.security;
 
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.WriteStreams.Signer;
+import dev.slicerelay.protocol.Token;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Decides which tokens may write: those that receive their office's slice. */
 final class WriteSigners {
@@ -11,10 +11,9 @@ final class WriteSigners {
 
     static List<Signer> listSigners(List<CredentialIndex.Credential> credentials) {
         return credentials.stream()
-                .filter(credential -> credential.grant().scope() == Grant.Scope.SLICE)
-                .flatMap(credential -> Stream.of(
-                                credential.token().hash(), credential.token().nextHash())
-                        .flatMap(Stream::ofNullable)
+                .filter(credential -> credential.grant().scope() == Grant.Scope.SLICE
+                        && credential.holder().kind() == Token.Kind.OFFICE)
+                .flatMap(credential -> credential.token().listAcceptedHashes().stream()
                         .map(hash -> new Signer(credential.grant().device(), hash)))
                 .toList();
     }

@@ -1,7 +1,7 @@
 package dev.slicerelay.transport;
 
 import dev.slicerelay.protocol.TlsClient;
-import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.AccessControl;
 import dev.slicerelay.security.TlsIdentity;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -30,15 +30,15 @@ final class CertificateSelector {
     /** {@link PendingConnections} has one timeout for the handshake and the opening message together. */
     private static final long NO_HANDSHAKE_TIMEOUT = 0;
 
-    private final Authenticator authenticator;
+    private final AccessControl control;
     private final Executor handshakeExecutor;
     private final TlsContexts contexts = new TlsContexts(TlsClient.PROTOCOL, TlsClient.CIPHER_SUITE, AES_CIPHER_SUITE);
 
     /** Runs the handshakes' computation on {@code handshakeExecutor}, so that a burst of them delays no delivery. */
-    CertificateSelector(Authenticator authenticator, Executor handshakeExecutor) {
-        this.authenticator = authenticator;
+    CertificateSelector(AccessControl control, Executor handshakeExecutor) {
+        this.control = control;
         this.handshakeExecutor = handshakeExecutor;
-        contexts.getContext(authenticator.getSettings().identities().getLast());
+        control.listIdentities().reversed().stream().findFirst().ifPresent(contexts::getContext);
     }
 
     ChannelHandler createHandler(Channel channel) {
@@ -66,21 +66,21 @@ final class CertificateSelector {
             Channel channel, @Nullable String serverName, Promise<SslContext> promise) {
         Runnable completion = () -> {
             // A client that pins an unknown certificate gets the current one, and reports the mismatch itself.
-            TlsIdentity identity = findIdentity(serverName)
-                    .orElse(authenticator.getSettings().identities().getLast());
+            TlsIdentity identity =
+                    findIdentity(serverName).orElse(control.listIdentities().getLast());
             channel.attr(FINGERPRINT).set(identity.computeFingerprint());
             promise.setSuccess(contexts.getContext(identity));
         };
         if (findIdentity(serverName).isPresent()) {
             completion.run();
         } else {
-            authenticator.requestRefresh(channel.eventLoop(), _ -> completion.run());
+            control.requestRefresh(channel.eventLoop(), _ -> completion.run());
         }
         return promise;
     }
 
     private Optional<TlsIdentity> findIdentity(@Nullable String serverName) {
-        return authenticator.getSettings().identities().reversed().stream()
+        return control.listIdentities().reversed().stream()
                 .filter(identity ->
                         TlsClient.getServerName(identity.computeFingerprint()).equals(serverName))
                 .findFirst();

@@ -5,18 +5,28 @@ import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.AccessMessage;
+import dev.slicerelay.protocol.Capability;
+import dev.slicerelay.protocol.ChannelBinding;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
+import dev.slicerelay.protocol.MessageCodec;
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.security.AccessControl;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.security.OfficeAccess;
+import dev.slicerelay.security.PublicCredential;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +39,16 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     /** The office id that the connection has claimed. */
     static final AttributeKey<String> OFFICE_ID = AttributeKey.valueOf("officeId");
 
+    static final String LOST_TOKEN_DETAIL =
+            "the token is unknown, and the source may have lost it; after a restore, start every relay with its old directory, or else create a new token and restart the office";
+
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
     private final Channel channel;
     private final ChannelLink link;
-    private final Authenticator authenticator;
+    private final AccessControl control;
     private final SessionAcceptor sessions;
+    private final EdgeAcceptor edges;
     private final AdminHandler admin;
     private final PendingConnections pending;
 
@@ -42,17 +56,22 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     private Link.@Nullable Listener listener;
     private @Nullable OfficeAccess access;
     private @Nullable Grant grant;
+    private @Nullable ProvedAccess provedAccess;
+
+    private boolean usesEdges;
 
     ConnectionHandler(
             Channel channel,
             ChannelLink link,
-            Authenticator authenticator,
+            AccessControl control,
             SessionAcceptor sessions,
+            EdgeAcceptor edges,
             AdminHandler admin,
             PendingConnections pending) {
         this.channel = channel;
         this.link = link;
-        this.authenticator = authenticator;
+        this.control = control;
+        this.edges = edges;
         this.sessions = sessions;
         this.admin = admin;
         this.pending = pending;
@@ -66,10 +85,14 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         if (access != null && message instanceof Message.NewToken(String token)) {
             access.confirmToken(token);
             checkAccess();
+        } else if (provedAccess != null && message instanceof AccessMessage.Proof proof) {
+            provedAccess.replaceProof(proof);
         } else if (listener != null) {
             listener.onMessage(message);
         } else if (!opened) {
-            opened = !(message instanceof Message.Probe || message instanceof Message.ChunkPrefix);
+            opened = !(message instanceof Message.Probe
+                    || message instanceof Message.ChunkPrefix
+                    || message instanceof AccessMessage.Proof);
             handleOpeningMessage(message);
         } else if (!(message instanceof Message.Heartbeat)) {
             throw new MalformedDataException("unexpected " + message.getClass().getSimpleName() + " before Welcome");
@@ -121,18 +144,75 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
 
     private void handleOpeningMessage(Message message) {
         switch (message) {
-            case Message.Probe probe -> answerProbe(probe);
+            case Message.Probe probe when provedAccess == null -> answerProbe(probe);
+            case AccessMessage.Proof proof -> startProof(proof);
             case Message.ChunkPrefix prefix -> link.setChunkPrefix(prefix);
             case Message.Hello hello
             when hello.relayId() != Message.Hello.ANY_RELAY && hello.relayId() != sessions.getRelayId() ->
                 link.rejectConnection(Reason.OTHER_RELAY, "the office requires another relay process");
-            case Message.Hello hello -> authenticator.requestRefresh(link, fresh -> acceptOffice(hello, fresh));
-            case Message.AdminRequest request ->
-                authenticator.requestRefresh(link, fresh -> acceptCommand(request, fresh));
+            case Message.Hello hello
+            when provedAccess != null -> acceptProvedOffice(hello, provedAccess.getCredential());
+            case AccessMessage.EdgeHello hello
+            when provedAccess != null -> acceptEdge(hello, provedAccess.getCredential());
+            case Message.Hello hello
+            when control instanceof Authenticator authenticator ->
+                authenticator.requestRefresh(link, fresh -> acceptOffice(authenticator, hello, fresh));
+            case Message.AdminRequest request
+            when control instanceof Authenticator authenticator ->
+                authenticator.requestRefresh(link, fresh -> acceptCommand(authenticator, request, fresh));
             default ->
-                throw new MalformedDataException("the first message is "
-                        + message.getClass().getSimpleName() + ", expected Hello, Probe or AdminRequest");
+                throw new MalformedDataException(
+                        "the first message is " + message.getClass().getSimpleName() + ", expected "
+                                + (control instanceof Authenticator
+                                        ? "Hello, Probe or AdminRequest"
+                                        : "Proof or Probe, because this is an edge"));
         }
+    }
+
+    private void startProof(AccessMessage.Proof proof) {
+        if (control instanceof Authenticator && proof.claim().kind() == Token.Kind.OFFICE) {
+            throw new MalformedDataException("an office opens a connection to a central relay with Hello");
+        }
+        byte[] binding;
+        try {
+            binding = ChannelBinding.exportBinding(
+                    channel.pipeline().get(SslHandler.class).engine().getSession());
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
+        channel.attr(OFFICE_ID)
+                .set(PublicCredential.findOfficeId(
+                        proof.claim().kind(), proof.claim().subject()));
+        provedAccess = new ProvedAccess(
+                control,
+                link,
+                binding,
+                channel.attr(CertificateSelector.FINGERPRINT).get(),
+                proof);
+        provedAccess.start();
+    }
+
+    private void acceptProvedOffice(Message.Hello hello, @Nullable PublicCredential credential) {
+        if (credential == null
+                || credential.holder().kind() != Token.Kind.OFFICE
+                || !credential.holder().subject().equals(hello.officeId())) {
+            throw new MalformedDataException("Hello follows no proof of that office's token");
+        }
+        admitConnection(MessageCodec.MAX_OFFICE_FRAME_BYTES);
+        listener = sessions.openSession(hello, credential.grant(), link);
+    }
+
+    private void acceptEdge(AccessMessage.EdgeHello hello, @Nullable PublicCredential credential) {
+        if (credential == null || credential.holder().kind() == Token.Kind.OFFICE) {
+            throw new MalformedDataException("EdgeHello follows no proof of an edge's token");
+        }
+        admitConnection(MessageCodec.MAX_EDGE_FRAME_BYTES);
+        listener = edges.openEdge(hello, credential, link);
+    }
+
+    private void admitConnection(int maxFrameBytes) {
+        pending.removeConnection(channel);
+        channel.pipeline().get(FrameDecoder.class).setMaxBodyBytes(maxFrameBytes);
     }
 
     private void answerProbe(Message.Probe probe) {
@@ -146,7 +226,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         }
     }
 
-    private void acceptOffice(Message.Hello hello, boolean fresh) {
+    private void acceptOffice(Authenticator authenticator, Message.Hello hello, boolean fresh) {
         if (!link.isOpen()) {
             return;
         }
@@ -159,22 +239,20 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
                 && !hello.report().position().equals(Position.NONE)
                 && authenticator.mayBeLost(hello, sessions.mayHaveLostPosition(hello))) {
             // A relay that has yet to start may remember the token.
-            link.rejectConnection(
-                    Reason.UNAVAILABLE,
-                    "the token is unknown, and the source may have lost it; after a restore, start every relay with its old directory, or else create a new token and restart the office");
+            link.rejectConnection(Reason.UNAVAILABLE, LOST_TOKEN_DETAIL);
             return;
         } else if (grant == null) {
             rejectCredential(fresh);
             return;
         }
         access = candidate;
-        pending.removeConnection(channel);
-        channel.pipeline().get(FrameDecoder.class).allowOfficeFrames();
+        admitConnection(MessageCodec.MAX_OFFICE_FRAME_BYTES);
+        usesEdges = hello.peer().hasCapability(Capability.EDGES);
         listener = sessions.openSession(hello, grant, link);
         checkAccess();
     }
 
-    private void acceptCommand(Message.AdminRequest request, boolean fresh) {
+    private void acceptCommand(Authenticator authenticator, Message.AdminRequest request, boolean fresh) {
         if (!authenticator.getSettings().matchesCommandSecret(request.secret())) {
             rejectCredential(fresh);
         } else if (link.isOpen()) {
@@ -186,18 +264,29 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     }
 
     private void checkAccess() {
-        if (access == null || !link.isOpen()) {
+        if (!link.isOpen()) {
             return;
-        }
-        Optional<Grant> currentGrant = access.findGrant();
-        if (authenticator.isExpired() && sessions.isReady()) {
+        } else if ((access != null || provedAccess != null) && control.isExpired() && sessions.isReady()) {
             // The relay receives changes but no revocations, so it must not deliver them.
             rejectCredential(false);
-        } else if (currentGrant.isEmpty()) {
+        } else if (provedAccess != null) {
+            provedAccess.checkAccess();
+        } else if (access != null) {
+            checkSecret(access);
+        }
+    }
+
+    private void checkSecret(OfficeAccess secretAccess) {
+        Optional<Grant> currentGrant = secretAccess.findGrant();
+        if (currentGrant.isEmpty()) {
             LOG.info("Closing the connection from {}, whose token was revoked", channel.remoteAddress());
             rejectCredential(true);
         } else if (currentGrant.get().equals(grant)) {
-            access.pollReplacementToken()
+            if (usesEdges) {
+                secretAccess.pollPermit().ifPresent(link::sendAndFlush);
+            }
+            secretAccess
+                    .pollReplacementToken()
                     .ifPresent(token -> link.sendAndFlush(new Message.NewToken(token.formatLine())));
         } else {
             link.rejectConnection(
@@ -209,9 +298,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     /** An office exits on {@code UNAUTHORIZED}, so only a copy of the credentials that is {@code fresh} justifies it. */
     private void rejectCredential(boolean fresh) {
         if (fresh) {
-            link.rejectConnection(
-                    Reason.UNAUTHORIZED,
-                    "the token is unknown, revoked or for another office; create a new one with 'slicerelay token create'");
+            link.rejectConnection(Reason.UNAUTHORIZED, AccessMessage.TokenRefusal.DETAIL);
         } else {
             link.rejectConnection(Reason.UNAVAILABLE, "the relay cannot reach the source to check the token");
         }

@@ -20,8 +20,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
         return version;
     }
 
-    void allowOfficeFrames() {
-        maxBodyBytes = MessageCodec.MAX_OFFICE_FRAME_BYTES;
+    void setMaxBodyBytes(int byteCount) {
+        maxBodyBytes = byteCount;
     }
 
     @Override

@@ -3,7 +3,7 @@ package dev.slicerelay.transport;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Endpoint;
-import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.AccessControl;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -25,7 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
-/** The relay's TLS listener, for offices, probes and commands. Thread-safe. */
+/** The relay's TLS listener, for offices, edges, probes and commands. Thread-safe. */
 public final class RelayServer implements AutoCloseable {
     private static final int MAX_PENDING_CONNECTIONS = 8_192;
     /** A handshake takes more than 10 s when hundreds of offices start on one machine. */
@@ -40,7 +40,7 @@ public final class RelayServer implements AutoCloseable {
      */
     private static final int SEND_BUFFER_BYTES = 192 * 1024;
 
-    private final Authenticator authenticator;
+    private final AccessControl control;
     private final EventLoopGroup eventLoops;
     private final ExecutorService handshakeExecutor;
     private final ChannelGroup connections;
@@ -48,21 +48,22 @@ public final class RelayServer implements AutoCloseable {
 
     RelayServer(
             Endpoint address,
-            Authenticator authenticator,
+            AccessControl control,
             SessionAcceptor sessions,
+            EdgeAcceptor edges,
             AdminHandler admin,
             PendingConnections pending,
             Path spillDirectory) {
-        this.authenticator = authenticator;
+        this.control = control;
         PayloadFiles payloadFiles = new PayloadFiles(spillDirectory);
         int processorCount = Runtime.getRuntime().availableProcessors();
         handshakeExecutor = Executors.newFixedThreadPool(
                 Math.max(1, processorCount / 2), new DefaultThreadFactory("tls-handshake", true));
-        CertificateSelector certificates = new CertificateSelector(authenticator, handshakeExecutor);
+        CertificateSelector certificates = new CertificateSelector(control, handshakeExecutor);
         eventLoops = new MultiThreadIoEventLoopGroup(
                 processorCount, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
         connections = new DefaultChannelGroup(eventLoops.next());
-        authenticator.addChangeListener(isAffected -> connections.forEach(channel -> {
+        control.addChangeListener(isAffected -> connections.forEach(channel -> {
             String officeId = channel.attr(ConnectionHandler.OFFICE_ID).get();
             if (officeId != null && isAffected.test(officeId)) {
                 channel.pipeline().fireUserEventTriggered(ConnectionHandler.CREDENTIALS_CHANGED);
@@ -77,6 +78,10 @@ public final class RelayServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (control.listIdentities().isEmpty()) {
+                            var _ = channel.close();
+                            return;
+                        }
                         connections.add(channel);
                         pending.addConnection(channel);
                         FrameDecoder decoder = new FrameDecoder();
@@ -87,8 +92,9 @@ public final class RelayServer implements AutoCloseable {
                                         new ConnectionHandler(
                                                 channel,
                                                 new ChannelLink(channel, decoder, payloadFiles),
-                                                authenticator,
+                                                control,
                                                 sessions,
+                                                edges,
                                                 admin,
                                                 pending));
                     }
@@ -105,18 +111,19 @@ public final class RelayServer implements AutoCloseable {
     /** Listens on {@code address}, whose port may be 0, or throws {@link ConfigurationException}. */
     public static RelayServer start(
             Endpoint address,
-            Authenticator authenticator,
+            AccessControl control,
             SessionAcceptor sessions,
+            EdgeAcceptor edges,
             AdminHandler admin,
             Path spillDirectory) {
         PendingConnections pending = new PendingConnections(
                 MAX_PENDING_CONNECTIONS, PendingConnections.computeMaxProbeCount(), AUTHENTICATION_TIMEOUT);
-        return new RelayServer(address, authenticator, sessions, admin, pending, spillDirectory);
+        return new RelayServer(address, control, sessions, edges, admin, pending, spillDirectory);
     }
 
     /** Reads the credentials and closes each connection whose grant has changed. Returns false if the source does not answer. */
     public boolean refreshAccess() {
-        if (!authenticator.awaitRefresh()) {
+        if (!control.awaitRefresh()) {
             return false;
         }
         try {

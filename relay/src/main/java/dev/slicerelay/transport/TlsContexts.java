@@ -9,7 +9,6 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TlsContexts {
     private final String @Nullable [] protocols;
     private final @Nullable List<String> cipherSuites;
-    private final Map<String, SslContext> contextsByFingerprint = new ConcurrentHashMap<>();
+    private final Map<TlsIdentity, SslContext> contexts = new ConcurrentHashMap<>();
 
     /** Creates contexts that accept Netty's default protocols and cipher suites. */
     public TlsContexts() {
@@ -39,7 +38,7 @@ public final class TlsContexts {
     }
 
     public SslContext getContext(TlsIdentity identity) {
-        return contextsByFingerprint.computeIfAbsent(identity.computeFingerprint(), fingerprint -> {
+        return contexts.computeIfAbsent(identity, _ -> {
             try {
                 return new JdkSslContext(
                         createJdkContext(identity),
@@ -51,7 +50,7 @@ public final class TlsContexts {
                         protocols,
                         /* startTls= */ false);
             } catch (GeneralSecurityException | IOException e) {
-                throw new IllegalStateException("cannot load TLS certificate " + fingerprint, e);
+                throw new IllegalStateException("cannot load TLS certificate " + identity.computeFingerprint(), e);
             }
         });
     }
@@ -61,8 +60,7 @@ public final class TlsContexts {
         char[] password = {};
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, password);
-        store.setKeyEntry(
-                "relay", identity.decodePrivateKey(), password, new Certificate[] {identity.decodeCertificate()});
+        store.setKeyEntry("relay", identity.decodePrivateKey(), password, identity.decodeChain());
         KeyManagerFactory factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         factory.init(store, password);
         SSLContext context = SSLContext.getInstance("TLS");

@@ -27,6 +27,14 @@ const RELAY_COLUMNS = [
   ['Detail', (relay) => relay.detail],
 ];
 
+const EDGE_COLUMNS = [
+  ['Edge', (edge) => edge.address],
+  ['Scope', (edge) => (edge.region === null ? `office ${edge.office}` : `region ${edge.region}`)],
+  ...RELAY_COLUMNS.filter(([title]) => ['State', 'Lag', 'Offices', 'Rows'].includes(title)),
+  ['Parent', (edge) => edge.parent],
+  ['Detail', (edge) => edge.detail],
+];
+
 const OFFICE_COLUMNS = [
   ['Office', (office) => createElement('a', { href: getOfficeUrl(office) }, office.office)],
   ['State', (office) => createBadge(formatOfficeState(office), getOfficeSeverity(office))],
@@ -190,5 +198,7 @@ export function renderFleetPage({ fleet, samples }, showAll) {
     formatNumber,
   );
   setContent('relays', createTable(RELAY_COLUMNS, fleet.relays, 'No relay has published its state.'));
+  getElement('edge-section').hidden = fleet.edges.length === 0;
+  setContent('edges', createTable(EDGE_COLUMNS, fleet.edges, ''));
   renderOffices(fleet.offices, showAll);
 }

@@ -87,6 +87,10 @@ function renderPage() {
 async function refreshView() {
   const refreshNumber = ++refreshCount;
   const latest = await fetchResource('fleet', {}, REFRESH_TIMEOUT_MILLIS).catch(() => null);
+  // Each device is shown like an office, under the name that commands print.
+  for (const office of latest?.fleet?.offices ?? []) {
+    if (office.device) office.office += `/${office.device}`;
+  }
   if (refreshNumber === refreshCount) {
     if (failure && latest?.fleet) {
       getElement('sign-in-error').hidden = true;

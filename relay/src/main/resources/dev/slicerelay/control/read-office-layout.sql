@@ -3,11 +3,12 @@ WITH office AS (
     SELECT binding, (binding #>> '{attribute, relationId}')::oid AS root FROM (SELECT ?::jsonb -> 'officeId') input(binding)
 )
 SELECT c.oid, c.oid = root, relkind = 'r', relfilenode, attname,
-    CASE WHEN attname = binding ->> 'columnName' OR binding -> 'columnIds' -> attname::text = binding -> 'identityColumnId'
+    CASE WHEN attname = binding ->> 'columnName' OR binding -> 'columnIds' -> attname::text IN (binding -> 'identityColumnId', binding -> 'regionColumnId')
         OR attgenerated = '' AND has_column_privilege(root, attname, 'SELECT') THEN binding -> 'columnIds' ->> attname::text END,
     format_type(atttypid, atttypmod), a.xmin::text, ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = atttypid ORDER BY oid)::text,
     ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, 'slicerelay') ORDER BY oid)::text,
-    (binding ->> 'tableId')::bigint, binding ->> 'keyForm', binding ->> 'columnId', binding ->> 'identityColumnId', root::regclass::text
+    (binding ->> 'tableId')::bigint, binding ->> 'keyForm', binding ->> 'columnId', binding ->> 'identityColumnId', root::regclass::text,
+    binding ->> 'regionColumnId'
 FROM office JOIN pg_class c ON c.oid = ANY (ARRAY(SELECT slicerelay.list_relations(root)) || root)
 JOIN pg_attribute a ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 ORDER BY c.oid, attnum

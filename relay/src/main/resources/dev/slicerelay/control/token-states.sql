@@ -1,5 +1,8 @@
 -- The state of each valid token. CredentialIndex.findGrant decides the same at a relay.
-SELECT token.key, token.office_id, token.token_number, token.used_at, token.value,
+SELECT token.key, token.office_id, token.token_number, token.used_at, token.value, jsonb_exists(token.value, 'edge') AS is_edge,
+    -- DeviceId.formatKey
+    CASE WHEN jsonb_exists(token.value, 'device') OR strpos(token.office_id, chr(31)) > 0
+        THEN concat(token.office_id, chr(31), token.value ->> 'device') ELSE token.office_id END AS device_key,
     concat(identity, unconfirmed_digest) AS branch,
     coalesce(office.value -> 'absentSinceMicros' = '0', false) AS office_exists, is_suspended,
     (binding.value -> 'suspended' = 'true') IS TRUE AS has_declared_suspension,

@@ -6,6 +6,7 @@ import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.TableIds;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Peer;
 import dev.slicerelay.rules.Definition;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A relay whose state and sessions a test sets. Every office's slice is the row {@code branch(1)}. */
 public final class FakeRelay implements RelayOperations {
@@ -47,7 +49,7 @@ public final class FakeRelay implements RelayOperations {
 
     public void setSession(OfficeReport report) {
         sessions = List.of(new SessionStatus(
-                "1", 1, Peer.LOCAL, SessionStatus.Phase.LIVE, report, report.position(), 0, 0, 0, 0, 0));
+                "1", "", 1, Peer.LOCAL, SessionStatus.Phase.LIVE, report, report.position(), 0, 0, 0, 0, 0));
     }
 
     public void removeSession() {
@@ -76,8 +78,8 @@ public final class FakeRelay implements RelayOperations {
     }
 
     @Override
-    public boolean retryParked(String officeId) {
-        return !sessions.isEmpty();
+    public List<String> retryParked(@Nullable String key) {
+        return sessions.stream().map(SessionStatus::getKey).toList();
     }
 
     @Override
@@ -86,17 +88,17 @@ public final class FakeRelay implements RelayOperations {
     }
 
     @Override
-    public Map<String, Long> countLedgerRows(String officeId, Position position) {
+    public Map<String, Long> countLedgerRows(DeviceId device, Position position) {
         return Map.of("branch", 1L);
     }
 
     @Override
-    public void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer) {
+    public void listLedgerKeys(DeviceId device, Position position, String table, Consumer<List<String>> consumer) {
         consumer.accept(List.of("1"));
     }
 
     @Override
-    public RowStatus explainRow(String officeId, String table, List<String> key) {
+    public RowStatus explainRow(DeviceId device, String table, List<String> key) {
         return new RowStatus(key.equals(List.of("1")), List.of(table + key), RowStatus.State.UNKNOWN, "");
     }
 

@@ -312,6 +312,9 @@ final class StatePublisherTest {
                         return true;
                     }
                 },
+                (_, _, _) -> {
+                    throw new UnsupportedOperationException();
+                },
                 new CommandHandler(operations),
                 credentialDirectory);
     }

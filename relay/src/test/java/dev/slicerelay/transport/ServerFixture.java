@@ -82,6 +82,7 @@ final class ServerFixture implements AutoCloseable {
                 new Endpoint("127.0.0.1", 0),
                 control.authenticator(),
                 new EchoAcceptor(),
+                (_, _, link) -> new EchoSession(link, new AtomicInteger()),
                 (json, parts) -> adminHandler.handleRequest(json, parts),
                 pending,
                 directory.path());

@@ -26,6 +26,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path logDirectory;
     private final boolean isTemporary;
     private final List<RelayProcess> relays = new CopyOnWriteArrayList<>();
+    private final List<EdgeProcess> edges = new CopyOnWriteArrayList<>();
     private final List<OfficeProcess> offices = new CopyOnWriteArrayList<>();
     private final List<TcpProxy> proxies = new CopyOnWriteArrayList<>();
 
@@ -78,12 +79,18 @@ public final class LocalCluster implements AutoCloseable {
         return List.copyOf(relays);
     }
 
+    public List<EdgeProcess> getEdges() {
+        return List.copyOf(edges);
+    }
+
     public List<OfficeProcess> getOffices() {
         return List.copyOf(offices);
     }
 
     public List<NodeProcess> getNodes() {
-        return Stream.<NodeProcess>concat(relays.stream(), offices.stream()).toList();
+        return Stream.of(relays, edges, offices)
+                .<NodeProcess>flatMap(List::stream)
+                .toList();
     }
 
     public List<String> getRelayAddresses() {
@@ -140,6 +147,51 @@ public final class LocalCluster implements AutoCloseable {
         relays.add(relay);
         relay.start();
         return relay;
+    }
+
+    /** Starts an edge of {@code region} with a new token. */
+    public EdgeProcess startRegionEdge(String region, List<String> parentAddresses, String... options) {
+        return startEdge(
+                runHelperCommand("token", "create", "--region", region).requireSuccess(), parentAddresses, options);
+    }
+
+    /** Starts an edge for the devices of {@code officeId} with a new token. */
+    public EdgeProcess startOfficeEdge(String officeId, List<String> parentAddresses, String... options) {
+        return startEdge(
+                runHelperCommand("token", "create", "--office", officeId, "--edge")
+                        .requireSuccess(),
+                parentAddresses,
+                options);
+    }
+
+    public synchronized EdgeProcess startEdge(String token, List<String> parentAddresses, String... options) {
+        Path edgeDirectory = FileTrees.createDirectory(directory.resolve("edge-" + (edges.size() + 1)));
+        EdgeProcess edge = new EdgeProcess(
+                launcher, parentAddresses, Ports.allocatePort(), edgeDirectory, logDirectory, List.of(options));
+        FileTrees.writeText(edge.getTokenFile(), token);
+        edges.add(edge);
+        edge.start();
+        return edge;
+    }
+
+    /** Starts the office's device named {@code device}, with a new token and a new SQLite file. */
+    public OfficeProcess startDevice(String officeId, String device, List<String> relayAddresses, String... options) {
+        Path deviceDirectory = createOfficeDirectory(officeId + "-" + device);
+        Path tokenFile = FileTrees.writeText(
+                deviceDirectory.resolve("office.token"),
+                runHelperCommand("token", "create", "--office", officeId, "--device", device)
+                        .requireSuccess());
+        OfficeProcess office = new OfficeProcess(
+                launcher,
+                officeId,
+                Database.ofSqliteFile(deviceDirectory.resolve("office.db")),
+                tokenFile,
+                relayAddresses,
+                logDirectory,
+                List.of(options));
+        offices.add(office);
+        office.start();
+        return office;
     }
 
     /** Starts an office with a new database of the given {@code kind}, on every relay started so far. */
@@ -236,6 +288,8 @@ public final class LocalCluster implements AutoCloseable {
         getNodes().reversed().forEach(NodeProcess::kill);
         proxies.forEach(TcpProxy::close);
         relays.forEach(relay -> Ports.releasePort(relay.getPort()));
+        edges.forEach(edge -> Ports.releasePort(edge.getPort()));
+        edges.clear();
         offices.clear();
         relays.clear();
         proxies.clear();

@@ -32,7 +32,9 @@ final class RulesRenamer {
 
     String rewriteRules(String rulesText) {
         ObjectNode document = (ObjectNode) ResolvedRules.parseYaml(rulesText);
-        document.put("offices", renameTable(document.path("offices").asText()));
+        // The other properties of the offices do not affect a slice.
+        JsonNode offices = document.path("offices");
+        document.put("offices", renameTable((offices.isObject() ? offices.path("table") : offices).asText()));
         document.path("rules").forEach(rule -> rewriteRule((ObjectNode) rule));
         document.path("references").forEach(entry -> rewriteRule((ObjectNode) entry));
         JsonNode oldTables = document.path("tables");

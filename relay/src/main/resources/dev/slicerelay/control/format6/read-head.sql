@@ -1,5 +1,5 @@
 -- As read-head.sql of format 7. An unchanged revision continues the cursor, and any other needs all entries.
-SELECT installation_id, 0, stamp, ?::bigint = 0 AND stamp = ?
+SELECT installation_id, 0, stamp, ?::bigint = 0 AND stamp = ?, slicerelay.to_micros(now())
 FROM slicerelay.security, concat_ws('/', revision, (SELECT pause_revision FROM slicerelay.installation), (
     -- A token's identity is that of its office's row, which is read a second after its last change, and each minute while changes continue.
     SELECT CASE WHEN changed_at < now() - interval '1 second' THEN changed_at ELSE date_trunc('minute', changed_at) END

@@ -10,13 +10,13 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 
 /**
- * What an edge's certificate states.
+ * A token and what it is for, without its secret. An edge's certificate states this.
  *
- * @param tokenKey the key of the edge's token in the control log
+ * @param tokenKey the key of the token in the control log
  * @param subject see {@link Token#officeId}
- * @param regionId a hash of the region's value, or empty for the edge of an office
+ * @param regionId a hash of the region's value, or empty unless the token is for a region's edge
  */
-public record EdgeScope(String tokenKey, Token.Kind kind, String subject, String regionId) {
+public record TokenHolder(String tokenKey, Token.Kind kind, String subject, String regionId) {
     private static final String SCHEME = "slicerelay";
     private static final int FIELD_COUNT = 4;
 
@@ -24,11 +24,11 @@ public record EdgeScope(String tokenKey, Token.Kind kind, String subject, String
     private static final Integer URI_NAME_TYPE = 6;
 
     /** Reads the URI of {@link #formatUri} from the alternative names of {@code certificate}. */
-    static EdgeScope fromCertificate(X509Certificate certificate) throws CertificateException {
+    static TokenHolder fromCertificate(X509Certificate certificate) throws CertificateException {
         for (List<?> name : requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())) {
             String[] fields = name.get(1).toString().split(":", -1);
             if (name.getFirst().equals(URI_NAME_TYPE) && fields.length == FIELD_COUNT && fields[0].equals(SCHEME)) {
-                return new EdgeScope(
+                return new TokenHolder(
                         fields[1],
                         fields[2].isEmpty() ? Token.Kind.OFFICE_EDGE : Token.Kind.REGION_EDGE,
                         URLDecoder.decode(fields[3], UTF_8),

@@ -1,0 +1,75 @@
+package dev.slicerelay.edge.control;
+
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.FrameSocket;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.TlsClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when an edge leaves a parent that is silent or not current. It stays until another one is ready, because that parent still carries
+ * revocations and commands. The reader's thread owns it.
+ */
+final class ParentFailover {
+    private static final Logger LOG = LoggerFactory.getLogger(ParentFailover.class);
+    private static final long MAX_SILENCE_MILLIS = 1_750;
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final int PROBE_TIMEOUT_MILLIS = 3_000;
+
+    /** After an outage of the source, all parents become ready at about the same time. */
+    private static final int MIN_READY_MILLIS = 3_000;
+
+    private final List<Endpoint> otherParents;
+    private final TlsClient client;
+    private final Predicate<FrameSocket> parentCheck;
+
+    private boolean isParentReady = true;
+    private @Nullable CompletableFuture<Optional<Endpoint>> probes;
+    private long nextProbeNanos = System.nanoTime();
+
+    /** {@code parentCheck} tells whether the edge may follow the other end of a connection. */
+    ParentFailover(List<Endpoint> otherParents, TlsClient client, Predicate<FrameSocket> parentCheck) {
+        this.otherParents = otherParents;
+        this.client = client;
+        this.parentCheck = parentCheck;
+    }
+
+    void onHeartbeat(boolean isReady) {
+        isParentReady = isReady;
+    }
+
+    /** Returns the parent to move to now, if any. It never blocks. */
+    Optional<Endpoint> pollTarget(long silenceMillis) {
+        boolean isFailing = !isParentReady || silenceMillis >= MAX_SILENCE_MILLIS;
+        if (probes != null && probes.isDone()) {
+            Optional<Endpoint> target = probes.join();
+            probes = null;
+            nextProbeNanos = System.nanoTime() + PROBE_INTERVAL.toNanos();
+            return target.filter(_ -> isFailing);
+        } else if (probes == null && isFailing && !otherParents.isEmpty() && System.nanoTime() - nextProbeNanos >= 0) {
+            probes = CompletableFuture.supplyAsync(
+                    () -> otherParents.stream().filter(this::isReady).findFirst(),
+                    Thread.ofPlatform().name("parent-probe").daemon()::start);
+        }
+        return Optional.empty();
+    }
+
+    private boolean isReady(Endpoint parent) {
+        try (FrameSocket socket = client.connect(parent, PROBE_TIMEOUT_MILLIS)) {
+            socket.writeMessage(new Message.Probe(MIN_READY_MILLIS));
+            return parentCheck.test(socket)
+                    && socket.readMessage(PROBE_TIMEOUT_MILLIS).equals(new Message.Heartbeat(true));
+        } catch (IOException e) {
+            LOG.debug("Relay {} did not answer a probe", parent, e);
+            return false;
+        }
+    }
+}
