@@ -214,12 +214,6 @@ public final class Office implements AutoCloseable {
     }
 
     private final class SessionListener implements OfficeSession.Listener {
-        /**
-         * While large deliveries occupy the machine, an acknowledgement follows the start of its delivery by at least this.
-         * The relay then merges more horizons into the next delivery, which costs less CPU for each row. It is half of the
-         * lag that the other offices may have during a move.
-         */
-        private static final Duration CONTENDED_INTERVAL = Duration.ofMillis(250);
 
         private static final Duration YIELD_INTERVAL = Duration.ofMillis(550);
 
@@ -246,11 +240,7 @@ public final class Office implements AutoCloseable {
                 callListener(deliveryLog::appendDelivery, delivery);
             }
             listeners.forEach(listener -> callListener(listener, delivery.withListenerRowCount()));
-            if (queue.isContended()) {
-                Duration elapsed = Duration.between(delivery.beginTime(), delivery.commitTime())
-                        .abs();
-                LockSupport.parkNanos(CONTENDED_INTERVAL.minus(elapsed).toNanos());
-            }
+
             int intervalCount =
                     delivery.rowCount() >= DeliveryReceiver.MIN_QUEUED_ROW_COUNT ? MAX_YIELD_INTERVAL_COUNT : 0;
             for (; intervalCount > 0 && queue.wasContendedWithin(2 * YIELD_INTERVAL.toMillis()); intervalCount--) {

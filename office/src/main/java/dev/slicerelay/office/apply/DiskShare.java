@@ -54,6 +54,11 @@ public final class DiskShare implements IoBudget {
         return byteCount;
     }
 
+    @Override
+    public int getMergeCount() {
+        return MACHINE_BYTES / getByteCount();
+    }
+
     private int countMerges() throws IOException {
         if (channel == null) {
             channel = registry.openFile();

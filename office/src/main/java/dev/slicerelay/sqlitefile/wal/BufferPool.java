@@ -9,8 +9,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * that a long transaction has used. Thread-safe.
  */
 final class BufferPool {
-    /** A slow disk spends a fifth of its time on the seeks between requests of this size. */
-    static final int WINDOW_BYTES = 1024 * 1024;
+    /** A merge has four such buffers. Larger requests would make a fast disk little faster. */
+    static final int WINDOW_BYTES = 512 * 1024;
 
     /** The buffers of a merge's sequential reads and writes. */
     static final BufferPool WINDOWS = new BufferPool(WINDOW_BYTES);

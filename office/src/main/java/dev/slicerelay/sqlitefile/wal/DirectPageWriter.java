@@ -123,7 +123,7 @@ public final class DirectPageWriter implements ShadowWriter {
             run.start = pageNumber;
             run.end = pageNumber;
             run.bufferOffset = DirectFile.alignDown((pageNumber - 1L) * pageSize);
-            run.isDirect = kind == PageKind.INDEX_LEAF;
+            run.isDirect = kind == PageKind.INDEX_LEAF && !source.isDiskSlow();
         }
         int index = run.getIndex(run.end++);
         run.buffer.put(index, content, 0, pageSize);
@@ -173,6 +173,13 @@ public final class DirectPageWriter implements ShadowWriter {
                 Math.clamp(source.getBudget().getByteCount(), CACHED_RUN_BYTES, BufferPool.WINDOW_BYTES));
     }
 
+    private void releaseDirectBuffer() {
+        if (directBuffer != null) {
+            BufferPool.WINDOWS.releaseBuffer(directBuffer);
+            directBuffer = null;
+        }
+    }
+
     private void writeCached(Run run, int startIndex, int endIndex) throws IOException {
         if (startIndex == endIndex) {
             return;
@@ -217,6 +224,7 @@ public final class DirectPageWriter implements ShadowWriter {
         flushRun(interiorRun);
         flushRun(leafRun);
         directThread.awaitAction();
+        releaseDirectBuffer();
         if (!isSynced) {
             // A failed writeback is reported to each descriptor once, so this one must not keep it for the next merge.
             file.awaitWriteback(0, 0);
@@ -249,9 +257,7 @@ public final class DirectPageWriter implements ShadowWriter {
             directThread.discardAction();
             BufferPool.WINDOWS.releaseBuffer(leafRun.buffer);
             INTERIOR_BUFFERS.releaseBuffer(interiorRun.buffer);
-            if (directBuffer != null) {
-                BufferPool.WINDOWS.releaseBuffer(directBuffer);
-            }
+            releaseDirectBuffer();
         }
     }
 }

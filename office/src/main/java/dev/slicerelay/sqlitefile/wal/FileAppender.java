@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 final class FileAppender implements ReadAheadFile.Source, Closeable {
     static final int MAX_READ_BYTES = 256 * 1024;
 
-    private static final int WRITE_BYTES = 1024 * 1024;
+    private static final int WRITE_BYTES = BufferPool.WINDOW_BYTES;
 
     /** Smaller reads are probably random, and may recur. */
     private static final int MIN_DIRECT_READ_BYTES = 16 * 1024;
@@ -22,15 +22,13 @@ final class FileAppender implements ReadAheadFile.Source, Closeable {
     /** The JDK copies each write of an array into memory from malloc, which maps new pages for 128 KiB or more. */
     private static final int CACHED_WRITE_BYTES = 64 * 1024;
 
-    private static final BufferPool BUFFERS = new BufferPool(WRITE_BYTES + MAX_READ_BYTES);
-
     private final RandomAccessFile file;
     private final ReadAheadFile.Source cachedFile;
     private final DirectFile directFile;
     private final long initialLength;
     private final byte[] array = new byte[CACHED_WRITE_BYTES];
 
-    /** Holds each unwritten byte at its offset modulo {@link #WRITE_BYTES}. The space after that is for reads. */
+    /** Holds each unwritten byte at its offset modulo {@link #WRITE_BYTES}.  */
     private final ByteBuffer buffer;
 
     private long writtenOffset;
@@ -44,7 +42,7 @@ final class FileAppender implements ReadAheadFile.Source, Closeable {
         initialLength = file.length();
         writtenOffset = startOffset;
         endOffset = startOffset;
-        buffer = BUFFERS.acquireBuffer();
+        buffer = BufferPool.WINDOWS.acquireBuffer();
     }
 
     private static int getBufferIndex(long offset) {
@@ -91,11 +89,16 @@ final class FileAppender implements ReadAheadFile.Source, Closeable {
         int length = (int) Math.min(maxLength, writtenOffset - offset);
         int paddingBytes = (int) (offset % DirectFile.BLOCK_BYTES);
         int alignedLength = Math.ceilDiv(paddingBytes + length, DirectFile.BLOCK_BYTES) * DirectFile.BLOCK_BYTES;
-        if (offset >= initialLength + WRITE_BYTES
-                && length >= MIN_DIRECT_READ_BYTES
-                && directFile.tryRead(buffer.slice(WRITE_BYTES, alignedLength), offset - paddingBytes)) {
-            buffer.get(WRITE_BYTES + paddingBytes, target, targetIndex, length);
-            return length;
+        if (offset >= initialLength + WRITE_BYTES && length >= MIN_DIRECT_READ_BYTES) {
+            ByteBuffer readBuffer = BufferPool.WINDOWS.acquireBuffer();
+            try {
+                if (directFile.tryRead(readBuffer.slice(0, alignedLength), offset - paddingBytes)) {
+                    readBuffer.get(paddingBytes, target, targetIndex, length);
+                    return length;
+                }
+            } finally {
+                BufferPool.WINDOWS.releaseBuffer(readBuffer);
+            }
         }
         return cachedFile.readBytes(offset, target, targetIndex, length);
     }
@@ -105,7 +108,7 @@ final class FileAppender implements ReadAheadFile.Source, Closeable {
     public void close() {
         if (!closed) {
             closed = true;
-            BUFFERS.releaseBuffer(buffer);
+            BufferPool.WINDOWS.releaseBuffer(buffer);
         }
     }
 }

@@ -4,6 +4,11 @@ package dev.slicerelay.sqlitefile.wal;
 public interface IoBudget {
     int getByteCount();
 
+    /** Returns the number of merges among which the budget is divided. */
+    default int getMergeCount() {
+        return 1;
+    }
+
     /** Ends a merge. Another may follow. */
     default void releaseBudget() {}
 }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PageStream {
     private static final Logger LOG = LoggerFactory.getLogger(PageStream.class);
-    private static final int FIRST_WINDOW_BYTES = 128 * 1024;
+    private static final int FIRST_WINDOW_BYTES = 256 * 1024;
 
     /** The pages must not change until {@link #close}. */
     final BitSet pages;
@@ -20,6 +20,7 @@ final class PageStream {
     private final NativeFile file;
     private final IoThread thread;
     private final IoBudget budget;
+    private final DiskSpeed speed;
     private final int pageSize;
     private int windowBytes = FIRST_WINDOW_BYTES;
     private Window current = new Window();
@@ -33,17 +34,28 @@ final class PageStream {
         /** The result of the read, which is shorter than the window at the end of the file and after an error. */
         int byteCount;
 
+        /** The duration of a read past the page cache, or 0. */
+        long directNanos;
+
         boolean containsOffset(long offset) {
             return offset >= startOffset && offset < endOffset;
         }
     }
 
     /** Starts to read at the first of {@code pages} from {@code firstPageNumber} on. */
-    PageStream(NativeFile file, IoThread thread, IoBudget budget, int pageSize, BitSet pages, int firstPageNumber)
+    PageStream(
+            NativeFile file,
+            IoThread thread,
+            IoBudget budget,
+            DiskSpeed speed,
+            int pageSize,
+            BitSet pages,
+            int firstPageNumber)
             throws IOException {
         this.file = file;
         this.thread = thread;
         this.budget = budget;
+        this.speed = speed;
         this.pageSize = pageSize;
         this.pages = pages;
         requestWindow(firstPageNumber);
@@ -71,6 +83,9 @@ final class PageStream {
         Window consumed = current;
         current = next;
         next = consumed;
+        if (current.directNanos > 0) {
+            speed.recordRead(current.byteCount, current.directNanos, budget.getMergeCount());
+        }
         windowBytes = Math.clamp(
                 budget.getByteCount(), FIRST_WINDOW_BYTES, Math.min(2 * windowBytes, BufferPool.WINDOW_BYTES));
         requestWindow((int) (current.endOffset / pageSize) + 1);
@@ -82,7 +97,7 @@ final class PageStream {
         window.endOffset = 0;
         window.byteCount = 0;
         int start = pages.nextSetBit(firstPageNumber);
-        if (start < 0) {
+        if (start < 0 || speed.isSlow()) {
             return;
         }
         window.startOffset = DirectFile.alignDown((start - 1L) * pageSize);
@@ -95,9 +110,11 @@ final class PageStream {
     private void readWindow(Window window) {
         int length = (int) (window.endOffset - window.startOffset);
         try {
+            long startNanos = System.nanoTime();
             int count = file.isCached(window.startOffset)
                     ? -1
                     : file.tryReadDirect(window.startOffset, window.buffer, length);
+            window.directNanos = count > 0 ? System.nanoTime() - startNanos : 0;
             window.byteCount = count >= 0 ? count : file.readBytes(window.startOffset, window.buffer, length);
         } catch (IOException e) {
             LOG.debug("Cannot read ahead at offset {}; the pages are read singly", window.startOffset, e);

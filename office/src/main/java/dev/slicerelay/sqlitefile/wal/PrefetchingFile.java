@@ -43,6 +43,7 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
     private int pageSize;
     private final IoThread streamThread = new IoThread("page-read");
     private @Nullable PageStream stream;
+    private DiskSpeed speed = new DiskSpeed();
 
     public PrefetchingFile(NativeFile file, IoBudget budget) {
         this.file = file;
@@ -53,6 +54,10 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
 
     NativeFile getFile() {
         return file;
+    }
+
+    boolean isDiskSlow() {
+        return speed.isSlow();
     }
 
     IoBudget getBudget() {
@@ -104,6 +109,7 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
 
     public void endMerge() {
         budget.releaseBudget();
+        speed = new DiskSpeed();
         declareGroups(List.of(), pageSize);
     }
 
@@ -135,9 +141,9 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
         if (readCounts[region] >= PREFETCH_READ_COUNT && !requestedPages.get(pageNumber)) {
             requestMissingPages(pages, region * regionLength + 1, regionEnd);
         }
-        if (readCounts[region] == DENSE_READ_COUNT && isSequential) {
+        if (readCounts[region] == DENSE_READ_COUNT && isSequential && !speed.isSlow()) {
             closeStream();
-            stream = new PageStream(file, streamThread, budget, pageSize, pages, regionEnd);
+            stream = new PageStream(file, streamThread, budget, speed, pageSize, pages, regionEnd);
         } else if (readCounts[region] == DENSE_READ_COUNT) {
             int batchLength =
                     (int) Math.min((long) ++denseRegionCounts[group] * regionLength, budget.getByteCount() / pageSize);

@@ -45,6 +45,9 @@ public final class RowPrefetcher {
     /** A fast disk serves the reads of a live delivery one by one in less time. */
     private static final long SLOW_DELIVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+    /** More rows would hold the write lock for long on any disk. */
+    private static final int MAX_SERIAL_ROW_COUNT = 500;
+
     private static final long SLOW_DISK_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final MachineQueue queue = MachineQueue.forCurrentUser();
@@ -77,7 +80,7 @@ public final class RowPrefetcher {
             previousReadBytes = readBytes;
             if (isCold) {
                 coldStartNanos = OptionalLong.of(System.nanoTime());
-                if (System.nanoTime() - slowEndNanos < 0 || queue.isContended()) {
+                if (rowCount > MAX_SERIAL_ROW_COUNT || System.nanoTime() - slowEndNanos < 0 || queue.isContended()) {
                     prefetchRows(schema, chunks, access.createPrefetcher());
                 }
             }
