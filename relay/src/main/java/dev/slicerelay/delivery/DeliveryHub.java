@@ -130,6 +130,11 @@ public final class DeliveryHub implements SessionAcceptor {
         loopFactory.setHeadWithheld(offices, headHorizon);
     }
 
+    /** States whether the capture thread is writing a batch to the store. */
+    public void setApplyingBatch(boolean isApplying) {
+        readiness.setApplyingBatch(isApplying);
+    }
+
     /** Wakes the sessions that wait for a new horizon. */
     public void notifyNewHorizon() {
         Ledger ledger = readiness.serveAttachedLedger();

@@ -16,6 +16,9 @@ final class Readiness {
     /** How long after its last confirmation an edge still starts a first load. */
     private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** The same while it applies a batch. Every relay must apply that batch, so leaving this one would gain an office little. */
+    private static final long APPLYING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
     private final LongSupplier nanoClock;
     private volatile boolean admitsUnconfirmed;
     /** The ledger whose first batch may still be unpublished. */
@@ -24,6 +27,7 @@ final class Readiness {
     private volatile @Nullable Ledger servedLedger;
     private volatile @Nullable Confirmation confirmation;
     private volatile long readySinceNanos;
+    private volatile boolean isApplyingBatch;
 
     /** States that the ledger includes everything that the source committed before {@code asOfNanos}. */
     record Confirmation(Ledger ledger, long asOfNanos, History history) {}
@@ -83,6 +87,18 @@ final class Readiness {
 
     boolean isReady() {
         return hasBeenReady(Duration.ZERO);
+    }
+
+    void setApplyingBatch(boolean isApplying) {
+        isApplyingBatch = isApplying;
+    }
+
+    /** Returns what heartbeats tell the connected offices. */
+    boolean keepsOffices() {
+        Confirmation latest = confirmation;
+        return latest != null
+                && nanoClock.getAsLong() - latest.asOfNanos()
+                        < (isApplyingBatch ? APPLYING_TIMEOUT_NANOS : READY_TIMEOUT_NANOS);
     }
 
     /** See {@link SessionAcceptor#hasBeenReady}. */

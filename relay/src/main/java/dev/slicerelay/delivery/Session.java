@@ -316,7 +316,7 @@ final class Session implements Link.Listener {
 
     /** A delivery replaces the heartbeat of a relay that stays ready. Returns the time until the next one is due. */
     private long sendHeartbeatIfDue() {
-        boolean ready = readiness.isReady();
+        boolean ready = readiness.keepsOffices();
         if (ready && reportedReady && state instanceof Serving serving) {
             long idleNanos = nanoClock.getAsLong() - serving.loop().getLastCommitNanos();
             if (idleNanos < TICK_NANOS) {

@@ -132,6 +132,7 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
     /** Excludes the readers until the next commit. */
     protected final S lockStore() {
         if (!lock.isWriteLockedByCurrentThread()) {
+            hub.setApplyingBatch(true);
             requireStore().readQueuedRows();
             lock.writeLock().lock();
         }
@@ -381,6 +382,7 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
     }
 
     private void unlockStore() {
+        hub.setApplyingBatch(false);
         if (lock.isWriteLockedByCurrentThread()) {
             lock.writeLock().unlock();
         }

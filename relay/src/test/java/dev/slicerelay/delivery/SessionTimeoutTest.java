@@ -34,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The timeouts of a session measure lack of progress. The clock is simulated, and the office is a script. */
 class SessionTimeoutTest {
@@ -160,6 +162,19 @@ class SessionTimeoutTest {
         assertThat(reconnectOffice(link, id, 5, "").getBegin().transferId()).isEqualTo(id);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 1, true", "false, 3, false", "true, 5, true", "true, 7, false"})
+    void heartbeatsExcuseSecondsOfOneLargeBatch(boolean isApplying, int unconfirmedSeconds, boolean expectedReady) {
+        ScriptedLink link = connectOffice(START, 0, 0, "");
+        hub.confirmCurrent(nowNanos, HISTORY);
+        hub.setApplyingBatch(isApplying);
+        link.confirmsRelay = false;
+
+        link.runFor(Duration.ofSeconds(unconfirmedSeconds));
+
+        assertThat(link.listMessages(Message.Heartbeat.class).getLast().ready()).isEqualTo(expectedReady);
+    }
+
     private ScriptedLink reconnectOffice(ScriptedLink link, long transferId, int chunkCount, String error) {
         link.listener.onClosed();
         link.runFor(Duration.ofMinutes(1));
@@ -189,6 +204,7 @@ class SessionTimeoutTest {
         final Listener listener;
         long progressCount;
         boolean completesMessages = true;
+        boolean confirmsRelay = true;
         private long readCount;
         private final List<Message> messages = new ArrayList<>();
 
@@ -199,7 +215,9 @@ class SessionTimeoutTest {
         void runFor(Duration duration) {
             for (long second = 0; second < duration.toSeconds(); second++) {
                 long endNanos = nowNanos + Duration.ofSeconds(1).toNanos();
-                hub.confirmCurrent(nowNanos, HISTORY);
+                if (confirmsRelay) {
+hub.confirmCurrent(nowNanos, HISTORY);
+}
                 readCount++;
                 if (completesMessages) {
                     listener.onMessage(new Message.Heartbeat(true));
