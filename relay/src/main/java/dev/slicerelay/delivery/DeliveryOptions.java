@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param inlineEntryCount the largest delivery that is planned on the link's own thread
  * @param chunkBytes the uncompressed size at which a chunk ends
  * @param turnBytes what a transfer may encode before the next office has its turn
- * @param turnCount how many large transfers on fast links send at once; see {@link TransferScheduler}
+ * @param turnCount how many steps of large transfers on fast links are encoded at once; see {@link TransferScheduler}
  * @param largeRowBytes the total size of the rows above {@code chunkBytes} that all transfers may have in memory
  * @param maxDeliveryRate the deliveries a second to all offices from which {@link DeliveryRate} lengthens the interval
  */

@@ -175,8 +175,8 @@ final class TransferSender {
 
     private TransferThrottle createThrottle(Transfer transfer) {
         return new TransferThrottle(
-                services.schedulers().getScheduler(transfer.getPhase()),
-                services.schedulers().pacer(),
+                services.schedulers(),
+                transfer.getPhase(),
                 runtime.getNanos(),
                 transfer.countUpserts(),
                 office.executor(),

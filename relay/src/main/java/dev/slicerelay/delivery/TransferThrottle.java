@@ -6,8 +6,8 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which steps of one transfer on one connection need a turn of the {@link TransferScheduler}, and how long they hold
- * it. Before that, the {@link UplinkPacer} admits the transfer. Owned by the link's thread.
+ * Decides when each step of one transfer on one connection starts. The {@link UplinkPacer} admits the transfer to the network, and
+ * a step is then encoded in a turn of the {@link TransferScheduler}. Owned by the link's thread.
  *
  * <p>A step spends <i>credit</i>, which accrues only while the link is not writable, at a rate that a slow link cannot exceed.
  *
@@ -28,14 +28,14 @@ final class TransferThrottle {
     /** The blocked time that earns one step. With the default step, links up to 26 Mbit/s count as slow. */
     private static final long CREDIT_STEP_NANOS = Duration.ofMillis(40).toNanos();
 
-    /** How long a link that is not writable keeps its turn. Other transfers then use the network until it is writable. */
-    private static final long TURN_TIMEOUT_NANOS = Duration.ofMillis(7).toNanos();
-
     /** Short transfers overtake long ones, but only for a time that is proportional to the long one's size. */
     private static final long DEADLINE_NANOS_PER_ROW = 20_000;
 
     /** The first steps of a transfer with so few upserts precede the large transfers on the uplink. */
     private static final long SMALL_UPSERT_COUNT = 32_768;
+
+    /** A move gets the uplink before the loads and catch-ups that began up to this long before it. */
+    private static final long BULK_DELAY_NANOS = Duration.ofHours(1).toNanos();
 
     private final TransferScheduler scheduler;
     private final UplinkPacer pacer;
@@ -56,20 +56,22 @@ final class TransferThrottle {
 
     /** {@code executor} runs a task on the link's thread, and {@code timer} does so after a delay in nanoseconds. */
     TransferThrottle(
-            TransferScheduler scheduler,
-            UplinkPacer pacer,
+            TransferSchedulers schedulers,
+            SessionStatus.Phase phase,
             long nowNanos,
             long upsertCount,
             Executor executor,
             Runnable grantHandler,
             ObjLongConsumer<Runnable> timer,
             int stepBytes) {
-        this.scheduler = scheduler;
-        this.pacer = pacer;
+        scheduler = schedulers.getScheduler(phase);
+        pacer = schedulers.pacer();
         this.executor = executor;
         // Deletes do not count, because they are small and revoke rows. The losers of a move therefore precede its
         // gainers.
-        deadlineNanos = nowNanos + upsertCount * DEADLINE_NANOS_PER_ROW;
+        deadlineNanos = nowNanos
+                + upsertCount * DEADLINE_NANOS_PER_ROW
+                + (phase == SessionStatus.Phase.LIVE ? 0 : BULK_DELAY_NANOS);
         isSmall = upsertCount <= SMALL_UPSERT_COUNT;
         this.grantHandler = grantHandler;
         this.timer = timer;
@@ -89,7 +91,6 @@ final class TransferThrottle {
             return tryTakeTurn();
         }
         admittedBytes = 0;
-        releaseTurn();
         return false;
     }
 
@@ -105,12 +106,10 @@ final class TransferThrottle {
 
     private boolean tryTakeTurn() {
         if (stepCount == 1 || isSlowLink()) {
-            releaseTurn();
             return true;
         }
-        TransferScheduler.Request previous = request;
         request = new TransferScheduler.Request(creditBytes > 0, deadlineNanos, () -> executor.execute(grantHandler));
-        return scheduler.requestTurn(request, previous);
+        return scheduler.requestTurn(request, null);
     }
 
     /** Records the end of a step, whose chunks the link is about to write. */
@@ -121,21 +120,15 @@ final class TransferThrottle {
         admittedBytes += byteCount;
         // The overdraft is limited so that a link that was fast, or one large row, does not hide a slow link for long.
         creditBytes = Math.max(creditBytes - byteCount, -stepBytes);
-        if (request != null) {
-            runUnlessStepFollows(this::releaseTurn, TURN_TIMEOUT_NANOS);
-        }
-        runUnlessStepFollows(this::releaseAll, pacer.getTimeoutNanos());
-    }
-
-    private void runUnlessStepFollows(Runnable task, long timeoutNanos) {
+        releaseTurn();
         long currentStepCount = stepCount;
         timer.accept(
                 () -> {
                     if (stepCount == currentStepCount) {
-                        task.run();
+                        releaseAll();
                     }
                 },
-                timeoutNanos);
+                pacer.getTimeoutNanos());
     }
 
     /** Records that the link is writable again after {@code blockedNanos}. */

@@ -19,7 +19,7 @@ final class UplinkDelay {
     /** A ping that is this late frees its entry, because its connection may be dead. */
     private static final long PING_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
 
-    private final Map<DelayProbe, Measurement> measurements = new HashMap<>();
+    private final Map<Object, Measurement> measurements = new HashMap<>();
     private long estimateNanos;
 
     /** {@code baseNanos} is the typical round trip without a queue. */
@@ -47,7 +47,7 @@ final class UplinkDelay {
     }
 
     /** Records a ping whose round trip is {@code baseNanos} without a queue, or returns false if enough other probes take part. */
-    synchronized boolean tryAddPing(DelayProbe probe, long baseNanos, long nowNanos) {
+    synchronized boolean tryAddPing(Object probe, long baseNanos, long nowNanos) {
         removeExpired(nowNanos);
         Measurement previous = measurements.get(probe);
         if (previous == null && measurements.size() >= MAX_PROBE_COUNT) {
@@ -59,12 +59,12 @@ final class UplinkDelay {
         return true;
     }
 
-    synchronized void recordAnswer(DelayProbe probe, long delayNanos, long nowNanos) {
+    synchronized void recordAnswer(Object probe, long delayNanos, long nowNanos) {
         measurements.computeIfPresent(
                 probe, (_, previous) -> new Measurement(previous.baseNanos(), delayNanos, nowNanos, false));
     }
 
-    synchronized void removeProbe(DelayProbe probe) {
+    synchronized void removeProbe(Object probe) {
         measurements.remove(probe);
     }
 

@@ -66,6 +66,7 @@ final class UplinkPacer {
             activeUntilNanos = nowNanos + ACTIVE_NANOS;
             if (!hasRound) {
                 hasRound = true;
+                window.restart(nowNanos);
                 startRound(nowNanos, timer);
             }
         }
@@ -105,8 +106,7 @@ final class UplinkPacer {
         if (sendingCount == 0 && !isActive(nowNanos)) {
             hasRound = false;
             bytesPerSecond = 0;
-            window.restart();
-            return window.getTransferCount();
+            return Math.min(window.getTransferCount(), UplinkWindow.INITIAL_TRANSFER_COUNT);
         }
         if (sendingCount > 0) {
             activeUntilNanos = nowNanos + ACTIVE_NANOS;

@@ -10,22 +10,32 @@ package dev.slicerelay.delivery;
 final class UplinkWindow {
     static final int INITIAL_TRANSFER_COUNT = 12;
 
-    private static final double TARGET_DELAY_SECONDS = 0.025;
+    /** The target adds the round trip, because TCP's bursts and pauses last about that long. */
+    private static final double MIN_TARGET_DELAY_SECONDS = 0.02;
+
+    /** The window shrinks only while its transfers, at their present rate, would need this long for their bytes in flight. */
+    private static final double MAX_DELAY_SECONDS = 0.1;
+
+    /** That rule also raises the window, up to this size. More transfers would finish together, and need an empty queue. */
+    private static final int SAFE_TRANSFER_COUNT = 20;
+
     private static final double MAX_GROWTH_FACTOR = 2;
 
     /** A transfer that has just been admitted fills its part of the queue only after TCP's slow start. */
-    private static final int SLOW_START_ROUND_TRIP_COUNT = 4;
+    private static final int SLOW_START_ROUND_TRIP_COUNT = 7;
 
     private final int inFlightBytes;
     private double transferCount = INITIAL_TRANSFER_COUNT;
     private long nextDecreaseNanos;
-    private long nextIncreaseNanos;
+
+    /** Since when the window has had its present size and been full. */
+    private long fullSinceNanos;
 
     /** {@code inFlightBytes} is the most that one transfer has in flight. */
     UplinkWindow(int inFlightBytes, long nowNanos) {
         this.inFlightBytes = inFlightBytes;
         nextDecreaseNanos = nowNanos;
-        nextIncreaseNanos = nowNanos;
+        fullSinceNanos = nowNanos;
     }
 
     int getTransferCount() {
@@ -33,7 +43,8 @@ final class UplinkWindow {
     }
 
     /** Forgets a size that an earlier set of transfers, such as one on slow links, has needed. */
-    void restart() {
+    void restart(long nowNanos) {
+        fullSinceNanos = nowNanos;
         transferCount = Math.min(transferCount, INITIAL_TRANSFER_COUNT);
     }
 
@@ -44,18 +55,22 @@ final class UplinkWindow {
      * @param bytesPerSecond the rate at which the network has recently taken their bytes
      */
     void adaptSize(UplinkDelay.Estimate estimate, int sendingCount, double bytesPerSecond, long nowNanos) {
-        double targetSeconds = estimate.baseNanos() / 1e9 + TARGET_DELAY_SECONDS;
+        double baseSeconds = estimate.baseNanos() / 1e9;
+        double targetSeconds = baseSeconds + Math.min(MIN_TARGET_DELAY_SECONDS + baseSeconds, MAX_DELAY_SECONDS);
         double factor = Math.min(MAX_GROWTH_FACTOR, targetSeconds * 1e9 / Math.max(1, estimate.getRoundTripNanos()));
-        // Under congestion both numbers are equal. A delay with another cause, such as busy processors, lowers only the
-        // first.
-        double nextCount = 1 + Math.max(factor * sendingCount, bytesPerSecond * targetSeconds / inFlightBytes);
+        // A delay with another cause than the transfers, such as busy processors, does not lower their rate.
+        double minCount = bytesPerSecond * (baseSeconds + MAX_DELAY_SECONDS) / inFlightBytes;
+        double nextCount =
+                Math.max(1 + factor * sendingCount, Math.min(Math.max(transferCount, SAFE_TRANSFER_COUNT), minCount));
+        fullSinceNanos = sendingCount < getTransferCount() ? nowNanos : fullSinceNanos;
         boolean isDue = nextCount < transferCount
-                ? factor < 1 && sendingCount > 0 && nowNanos - nextDecreaseNanos >= 0
-                : sendingCount >= getTransferCount() && nowNanos - nextIncreaseNanos >= 0;
+                ? factor < 1 && 2 * sendingCount >= transferCount && nowNanos - nextDecreaseNanos >= 0
+                : nextCount > transferCount
+                        && nowNanos - fullSinceNanos > SLOW_START_ROUND_TRIP_COUNT * estimate.baseNanos();
         if (isDue) {
             transferCount = nextCount;
             nextDecreaseNanos = nowNanos + (factor < 1 ? 2 * estimate.getRoundTripNanos() : 0);
-            nextIncreaseNanos = nowNanos + SLOW_START_ROUND_TRIP_COUNT * estimate.baseNanos();
+            fullSinceNanos = nowNanos;
         }
     }
 }

@@ -216,8 +216,8 @@ class SessionTimeoutTest {
             for (long second = 0; second < duration.toSeconds(); second++) {
                 long endNanos = nowNanos + Duration.ofSeconds(1).toNanos();
                 if (confirmsRelay) {
-hub.confirmCurrent(nowNanos, HISTORY);
-}
+                    hub.confirmCurrent(nowNanos, HISTORY);
+                }
                 readCount++;
                 if (completesMessages) {
                     listener.onMessage(new Message.Heartbeat(true));

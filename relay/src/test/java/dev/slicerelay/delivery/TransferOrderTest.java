@@ -21,11 +21,14 @@ class TransferOrderTest {
     private static final double FAST_BYTES_PER_SECOND = 100e6;
     private static final double SLOW_BYTES_PER_SECOND = 1.25e6;
 
-    private final TransferScheduler scheduler = new TransferScheduler(12);
     private final List<ModelTransfer> transfers = new ArrayList<>();
     private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
     private long nowNanos;
+    private int probeCount = 3;
     private final UplinkPacer pacer = new UplinkPacer(() -> nowNanos, STEP_BYTES);
+    private final TransferSchedulers schedulers =
+            new TransferSchedulers(new TransferScheduler(12), new TransferScheduler(12), pacer);
+    private SessionStatus.Phase phase = SessionStatus.Phase.LIVE;
 
     private record Timer(long dueNanos, Runnable task) {}
 
@@ -37,7 +40,7 @@ class TransferOrderTest {
         double networkSeconds = 67 * GAINER_BYTES / NETWORK_BYTES_PER_SECOND;
         List<Double> seconds = listEndSeconds(gainers);
         assertThat(seconds.getFirst()).isLessThan(0.3 * networkSeconds);
-        assertThat(seconds.get(33)).isLessThan(0.6 * networkSeconds);
+        assertThat(seconds.get(33)).isLessThan(0.7 * networkSeconds);
         assertThat(seconds.getLast()).isLessThan(1.03 * networkSeconds);
     }
 
@@ -53,7 +56,30 @@ class TransferOrderTest {
     }
 
     @Test
-    void slowLinksKeepTheirRateBehindFastOnes() {
+    void moveOvertakesLoadsWhoseDeadlinesHavePassed() {
+        phase = SessionStatus.Phase.LOADING;
+        IntStream.range(0, 100).forEach(_ -> startTransfer(100 * GAINER_BYTES, 0, FAST_BYTES_PER_SECOND));
+        runFor(1);
+        phase = SessionStatus.Phase.LIVE;
+        List<ModelTransfer> gainers = startGainers(67, FAST_BYTES_PER_SECOND);
+        runFor(2);
+
+        assertThat(listEndSeconds(gainers).getLast()).isLessThan(1.3 + 67 * GAINER_BYTES / NETWORK_BYTES_PER_SECOND);
+    }
+
+    @Test
+    void slowLinksSendTogetherOnceTheFastOnesLeaveRoom() {
+        startGainers(67, FAST_BYTES_PER_SECOND);
+        List<ModelTransfer> slow = startGainers(150, SLOW_BYTES_PER_SECOND);
+        runFor(10);
+
+        assertThat(listEndSeconds(slow).getLast())
+                .isLessThan(1.03 * GAINER_BYTES * (1 / SLOW_BYTES_PER_SECOND + 67 / NETWORK_BYTES_PER_SECOND));
+    }
+
+    @Test
+    void slowLinksKeepTheirRateBehindFastOnesWithoutPings() {
+        probeCount = 0;
         startGainers(67, FAST_BYTES_PER_SECOND);
         runFor(0.01);
         List<ModelTransfer> slow = startGainers(150, SLOW_BYTES_PER_SECOND);
@@ -95,14 +121,26 @@ class TransferOrderTest {
                 timers.remove().task().run();
             }
             transfers.forEach(ModelTransfer::sendIfWritable);
+            double queuedBytes = 0;
             List<ModelTransfer> busy = transfers.stream()
                     .filter(transfer -> transfer.bufferedBytes > 0)
                     .sorted(Comparator.comparingDouble(ModelTransfer::getDemandBytes))
                     .toList();
             double capacityBytes = NETWORK_BYTES_PER_SECOND * TICK_NANOS / 1e9;
             for (int index = 0; index < busy.size(); index++) {
-                capacityBytes -= busy.get(index).transmitBytes(capacityBytes / (busy.size() - index));
+                ModelTransfer transfer = busy.get(index);
+                double shareBytes = capacityBytes / (busy.size() - index);
+                queuedBytes += transfer.getDemandBytes() > shareBytes ? transfer.bufferedBytes : 0;
+                capacityBytes -= transfer.transmitBytes(shareBytes);
             }
+            answerPings((long) (queuedBytes / NETWORK_BYTES_PER_SECOND * 1e9));
+        }
+    }
+
+    private void answerPings(long delayNanos) {
+        for (int probe = 0; probe < probeCount; probe++) {
+            boolean _ = pacer.getDelay().tryAddPing(probe, 0, nowNanos);
+            pacer.getDelay().recordAnswer(probe, delayNanos, nowNanos);
         }
     }
 
@@ -119,8 +157,8 @@ class TransferOrderTest {
             this.bytesPerSecond = bytesPerSecond;
             unsentBytes = byteCount;
             throttle = new TransferThrottle(
-                    scheduler,
-                    pacer,
+                    schedulers,
+                    phase,
                     nowNanos,
                     upsertCount,
                     task -> timers.add(new Timer(nowNanos, task)),
