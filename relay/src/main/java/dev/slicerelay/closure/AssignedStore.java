@@ -18,6 +18,7 @@ import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.StoreThreading;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.LogCompactor;
 import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetEditor;
@@ -29,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class AssignedStore extends TableStore {
     /** Starts the state in a checkpoint, where a {@link SliceStore} has the id of its definition. */
-    private static final long STATE_MARKER = 0x31_65_67_64_65L;
+    private static final long STATE_MARKER = 0x32_65_67_64_65L;
 
     private static final int EXEMPLAR_BITS = 14;
     private static final int LOADED_ROWS_PER_PACKING = 1 << 20;
@@ -64,6 +66,7 @@ public final class AssignedStore extends TableStore {
     private final BitSet createdTables = new BitSet();
 
     private int unpackedRowCount;
+    private long unerasedHorizon;
 
     private AssignedStore(StoreResources resources, Schema schema) {
         super(resources);
@@ -114,6 +117,7 @@ public final class AssignedStore extends TableStore {
         store.tables.forEach(table -> table.rows.disableCopyNumbering());
         store.offices = AssignedOffices.readFrom(input);
         store.nextOffices = store.offices;
+        store.unerasedHorizon = input.readVarint();
         store.state = State.COMMITTED;
         return store;
     }
@@ -124,6 +128,7 @@ public final class AssignedStore extends TableStore {
         output.writeBytes(SchemaCodec.encodeSchema(definition.schema()));
         tables.forEach(table -> table.writeState(output));
         offices.writeTo(output);
+        output.writeVarint(unerasedHorizon);
     }
 
     private TableGraph createTable(Table table) {
@@ -272,6 +277,7 @@ public final class AssignedStore extends TableStore {
             removedSlots.set(offices.getSlotLimit(), nextOffices.getSlotLimit());
             removedSlots.andNot(nextOffices.listSlots());
             removeSlots(removedSlots);
+            unerasedHorizon = removedSlots.isEmpty() ? unerasedHorizon : position.horizon();
             toggledSlots.or(removedSlots);
             toggledSlots.set(offices.getSlotLimit(), nextOffices.getSlotLimit());
             offices = nextOffices;
@@ -347,6 +353,38 @@ public final class AssignedStore extends TableStore {
             exemplars[hash >>> -EXEMPLAR_BITS] = ChangeSet.packRow(table, row);
             return tables.get((int) (previous >>> Integer.SIZE)).rows.getSet((int) previous);
         }
+    }
+
+    /** Returns the last horizon at which an office left whose rows may still be in the files, or 0. */
+    public long getUnerasedHorizon() {
+        return unerasedHorizon;
+    }
+
+    /** Starts to erase the rows that were deleted up to {@code horizon}, or returns false until their ids are free. */
+    public boolean tryStartErasure(long horizon, Lock writeLock) {
+        requireBetweenBatches("tryStartErasure");
+        if (!resources.tryReclaimIds(horizon, writeLock)) {
+            return false;
+        }
+        resources.getCompactor().startErasure();
+        return true;
+    }
+
+    /** See {@link LogCompactor#isErasureCompacted}. */
+    public boolean isErasureCompacted() {
+        return resources.getCompactor().isErasureCompacted();
+    }
+
+    /** See {@link StoreResources#releaseCompactedSegments}. */
+    public void releaseCompactedSegments() {
+        runWrite(resources::releaseCompactedSegments);
+    }
+
+    /** Ends the erasure that was started for {@code horizon}, or returns false until its files are deleted. */
+    public boolean tryFinishErasure(long horizon) {
+        boolean isFinished = resources.getCompactor().tryFinishErasure();
+        unerasedHorizon = isFinished && unerasedHorizon == horizon ? 0 : unerasedHorizon;
+        return isFinished;
     }
 
     public AssignedOffices getOffices() {

@@ -43,6 +43,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
     private @Nullable StagedUpdate update;
     private @Nullable DeliveryPolicy policy;
     private @Nullable History history;
+    private RowEraser eraser = new RowEraser();
 
     private final class StagedUpdate implements AutoCloseable {
         final FeedRecord.@Nullable Begin begin;
@@ -83,6 +84,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE}. */
     public Position openCheckpoint() {
+        eraser = new RowEraser();
         return openStore(AssignedStore::open);
     }
 
@@ -104,6 +106,14 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     void maintainPublishedStore() {
         if (getPublished() != null) {
+            maintainStore();
+            advanceErasure();
+        }
+    }
+
+    private void advanceErasure() {
+        if (eraser.runStep(requireStore(), requireNonNull(getPublished()).ledger(), getWriteLock())) {
+            requestCheckpoint();
             maintainStore();
         }
     }
@@ -137,6 +147,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
             case FeedRecord.Confirmation confirmation -> {
                 history = confirmation.history() != null ? confirmation.history() : requireNonNull(history);
                 confirmCurrent(confirmation.pollNanos(), history);
+                advanceErasure();
             }
         }
     }
@@ -167,6 +178,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
         discardUpdate();
         if (begin.from().equals(Position.NONE)) {
             LOG.info("Copying the rows of this edge's offices from its parent");
+            eraser = new RowEraser();
             createStore((directory, threading) ->
                     AssignedStore.create(directory, requireNonNull(begin.schema()), threading));
         } else if (!begin.from().equals(requireStore().getPosition())) {

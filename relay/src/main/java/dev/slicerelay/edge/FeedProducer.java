@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.closure.AssignedOffices;
+import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.keys.KeyChange;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
@@ -167,6 +168,7 @@ final class FeedProducer implements AutoCloseable {
 
         private @Nullable Update update;
         private @Nullable KeyChangeFilter keyChanges;
+        private boolean hasCheckedSlots;
 
         /** {@code mayFollow} is false if the edge may have a part of an update, which only a state transfer discards. */
         SchemaStream(StoreReplica.Published<?> published, EdgeState edge, boolean mayFollow) {
@@ -182,11 +184,35 @@ final class FeedProducer implements AutoCloseable {
             }
         }
 
+        /** An edge gives an office a new slot whenever it joins, so its earlier batches say nothing under the present one. */
+        private void checkSlots(Batch start) {
+            for (Batch batch = start.getNext(); batch != null; batch = batch.getNext()) {
+                checkSlots(batch.getChanges());
+            }
+        }
+
+        private void checkSlots(ChangeSet changes) {
+            // The slot may be that of an office which is absent before and after the batches.
+            AssignedOffices offices = edge.scope().getOffices();
+            boolean hasAbsentOffice =
+                    offices.getSlots().size() < offices.getAllSlots().size();
+            if (IntStream.of(changes.getToggledSlots())
+                    .anyMatch(slot -> hasAbsentOffice
+                            || edge.scope().getMapping().getSlots().get(slot))) {
+                throw new ParentStore.ObsoleteUpdateException("an office was created or deleted");
+            }
+        }
+
         /** Does a bounded amount of work, or returns false if there is none. */
         boolean advance() {
             parent.checkSchema();
             if (pin != null && !pin.tryResume()) {
-                throw new ParentStore.ObsoleteUpdateException("the edge's batches were evicted");
+                pin = update == null
+                        ? parent.getLedger().pinHorizon(edge.position().horizon())
+                        : null;
+                if (pin == null) {
+                    throw new ParentStore.ObsoleteUpdateException("the edge's batches were evicted");
+                }
             }
             Update current = update;
             if (current == null) {
@@ -208,15 +234,18 @@ final class FeedProducer implements AutoCloseable {
             if (start == null) {
                 return startTransfer();
             }
+            if (!hasCheckedSlots) {
+                parent.readHead(() -> checkSlots(start.getBatch()));
+                hasCheckedSlots = true;
+            }
             Batch next = start.getBatch().getNext();
             parent.checkSchema();
+            if (next != null) {
+                checkSlots(next.getChanges());
+            }
             DeliveryPolicy policy = parent.findPolicy(edge.position().horizon());
             Scope scope = edge.scope();
-            if (policy == null
-                    || !scope.matchesOffices(officeIds.get())
-                    || (next != null
-                            && IntStream.of(next.getChanges().getToggledSlots())
-                                    .anyMatch(scope.getMapping().getSlots()::get))) {
+            if (policy == null || !scope.matchesOffices(officeIds.get())) {
                 throw new ParentStore.ObsoleteUpdateException("the edge's offices have changed");
             }
             if (!policy.equals(sentPolicy)) {

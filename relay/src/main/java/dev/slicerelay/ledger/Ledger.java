@@ -63,6 +63,8 @@ public final class Ledger {
     /** The most row groups that a small catch-up reads from the log. */
     private static final long SMALL_CATCH_UP_GROUP_COUNT = 64;
 
+    private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final Slices slices;
 
     private final Lock readLock;
@@ -191,6 +193,21 @@ public final class Ledger {
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
 
         releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
+    }
+
+    /** See {@link BatchWindow#expireBatches}. Offices at those horizons catch up from the log. */
+    public void expireBatches(long horizon) {
+        window.expireBatches(horizon);
+    }
+
+    /** On an idle source, discards what can be computed again, and returns whether no reader then has an address. */
+    public boolean tryReleaseHead() {
+        if (!window.tryUnpinHead(options.nanoClock().getAsLong(), MIN_IDLE_NANOS)) {
+            return false;
+        }
+        // A reader that has pinned the head since may have joined the scan.
+        sharedScan.set(Optional.empty());
+        return window.tryUnpinHead(options.nanoClock().getAsLong(), MIN_IDLE_NANOS);
     }
 
     /**

@@ -61,6 +61,7 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
     private long nextCheckpointNanos;
+    private boolean isCheckpointRequested;
     private DroppedKeyGuard droppedKeyGuard = new DroppedKeyGuard();
 
     private Consumer<Position> checkpointListener = _ -> {};
@@ -278,9 +279,14 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
         return checkpointWarnings;
     }
 
+    /** Waits for the checkpoint that is being written, if any. */
+    public final void awaitCheckpoint() {
+        checkpoint.join();
+    }
+
     /** Makes the last batch durable, unless a later one is unfinished, and waits for it. */
     public final void writeCheckpoint() {
-        checkpoint.join();
+        awaitCheckpoint();
         Published<S> current = published;
         if (current != null && current.store().isBetweenBatches()) {
             startCheckpoint(current, /* mayYield= */ false);
@@ -349,17 +355,25 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
         if (!getDurablePosition().equals(Position.NONE)) {
             checkpointListener.accept(getDurablePosition());
         }
-        if (options.nanoClock().getAsLong() - nextCheckpointNanos >= 0 && checkpoint.isDone()) {
+        if ((isCheckpointRequested || options.nanoClock().getAsLong() - nextCheckpointNanos >= 0)
+                && checkpoint.isDone()) {
             startCheckpoint(current, /* mayYield= */ true);
         }
     }
 
+    /** Makes a checkpoint due, also at the position of the last one. */
+    protected final void requestCheckpoint() {
+        isCheckpointRequested = true;
+    }
+
     private void startCheckpoint(Published<S> current, boolean mayYield) {
         // A checkpoint finds out which files of a wiped directory are missing, and has the store rebuilt.
-        if (current.ledger().getHead().equals(getDurablePosition())
+        if (!isCheckpointRequested
+                && current.ledger().getHead().equals(getDurablePosition())
                 && Files.exists(storeDirectory.resolve(Checkpointer.MANIFEST_FILE))) {
             return;
         }
+        isCheckpointRequested = false;
         nextCheckpointNanos = options.nanoClock().getAsLong() + checkpointInterval.toNanos();
         current.ledger().getKeyLog().flushLog(current.ledger().getHead());
         AtomicReference<Position> result = durablePosition;

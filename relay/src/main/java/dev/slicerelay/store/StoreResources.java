@@ -217,6 +217,29 @@ public final class StoreResources implements AutoCloseable {
         compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
     }
 
+    /**
+     * Frees, between batches, some of the ids whose rows were deleted up to {@code horizon}, and returns whether all are free.
+     * {@code lock} excludes the readers.
+     */
+    public boolean tryReclaimIds(long horizon, Lock lock) {
+        lock.lock();
+        try {
+            retiredIds.drainItems(graphHorizon, 4L * MIN_RECLAIMED_IDS, this::reclaimId);
+        } finally {
+            lock.unlock();
+        }
+        return graphHorizon >= horizon && !retiredIds.hasItems(horizon);
+    }
+
+    /** Frees segments that compaction has emptied, also at the present horizon. No reader may have an address from before. */
+    public void releaseCompactedSegments() {
+        compactor.releaseSegments(Long.MAX_VALUE, checkpointer::needsFile);
+    }
+
+    public LogCompactor getCompactor() {
+        return compactor;
+    }
+
     public Position getPosition() {
         return position;
     }

@@ -98,9 +98,9 @@ final class SimulatedEdge extends SimulatedNode {
                             || !published.ledger().getHead().equals(checkedPosition))) {
                 checkStore(published.store());
                 checkedPosition = published.ledger().getHead();
-                if (!published.equals(checked)) {
-                    writeCheckpoint();
-                }
+            }
+            if (published != null) {
+                replica.awaitCheckpoint();
             }
             checked = published;
         }

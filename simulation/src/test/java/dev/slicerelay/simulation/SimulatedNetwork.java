@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,15 @@ final class SimulatedNetwork implements RelayProber {
     SimulatedNetwork(Environment environment, List<? extends SimulatedNode> relays) {
         this.environment = environment;
         if (environment.random.nextBoolean()) {
-            relaysByAddress.put(Endpoint.parse("balancer.invalid:7400"), relays);
+            // The nodes behind one address serve the same offices.
+            relays.stream()
+                    .collect(Collectors.groupingBy(
+                            node -> node instanceof SimulatedEdge edge ? List.of(edge.scope) : List.of(),
+                            LinkedHashMap::new,
+                            Collectors.toList()))
+                    .values()
+                    .forEach(nodes -> relaysByAddress.put(
+                            Endpoint.parse("balancer" + "x".repeat(relaysByAddress.size()) + ".invalid:7400"), nodes));
         } else {
             relays.forEach(relay -> relaysByAddress.put(Endpoint.parse(relay.name + ".invalid:7400"), List.of(relay)));
         }

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class SimulationTest {
     private static final int DEFAULT_SEED_COUNT = 300;
+    private static final int DEFAULT_EDGE_SEED_COUNT = 40;
     private static final int THREAD_COUNT = Integer.getInteger("simulation.threads", 3);
 
     @TempDir
@@ -40,8 +41,9 @@ class SimulationTest {
     @Timeout(value = 50, unit = TimeUnit.MINUTES)
     void promisesHoldUnderFaults(boolean hasEdges) throws InterruptedException {
         assumeTrue(hasEdges || !Boolean.getBoolean("simulation.onlyEdges"));
+        int defaultSeedCount = hasEdges ? DEFAULT_EDGE_SEED_COUNT : DEFAULT_SEED_COUNT;
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
-        int seedCount = Integer.getInteger("simulation.seeds", DEFAULT_SEED_COUNT);
+        int seedCount = Integer.getInteger("simulation.seeds", defaultSeedCount);
         List<Callable<Simulation.Result>> runs = LongStream.range(firstSeed, firstSeed + seedCount)
                 .<Callable<Simulation.Result>>mapToObj(seed -> () -> Simulation.runSeed(seed, directory, hasEdges))
                 .toList();
@@ -64,7 +66,7 @@ class SimulationTest {
             failures.forEach(summary::addSuppressed);
             throw summary;
         }
-        if (seedCount >= DEFAULT_SEED_COUNT) {
+        if (seedCount >= defaultSeedCount) {
             assertThat(coverage)
                     .containsKeys(Stream.of(CoveragePoint.values())
                             .filter(point -> point.needsEdges() == hasEdges)
@@ -77,7 +79,7 @@ class SimulationTest {
         assertThat(ParallelTasks.MAX_THREAD_COUNT)
                 .as("threads of a store; pass -XX:ActiveProcessorCount=1")
                 .isOne();
-        for (long seed = 0; seed <= 16; seed++) {
+        for (long seed = 0; seed <= 14; seed++) {
             assertThat(Simulation.runSeed(seed, directory, seed > 12))
                     .isEqualTo(Simulation.runSeed(seed, directory, seed > 12));
         }

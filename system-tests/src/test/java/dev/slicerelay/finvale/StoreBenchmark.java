@@ -284,7 +284,7 @@ public final class StoreBenchmark {
     }
 
     /** Returns the number of encoded bytes. */
-    private static long encodePlan(Ledger ledger, Plan plan) {
+    static long encodePlan(Ledger ledger, Plan plan) {
         long byteCount = 0;
         for (int index = 0; index < plan.getGroupCount(); index++) {
             RowGroup group = plan.readGroup(index);

@@ -8,6 +8,7 @@ import dev.slicerelay.model.Position;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,6 +38,9 @@ public final class BatchWindow {
     private Batch oldest;
     private volatile Batch head;
     private long byteCount;
+
+    /** The batches before this horizon are evicted as soon as no pin holds them. */
+    private long expiredHorizon;
 
     public BatchWindow(Position position, long nowNanos, Duration retention) {
         Batch first = new Batch(position, ChangeSet.EMPTY, nowNanos, 0);
@@ -136,7 +140,9 @@ public final class BatchWindow {
                         .forEach(Pin::close);
             }
             if (graphPins.containsKey(horizon)
-                    || (!isOverBudget && nowNanos - next.getPublishedNanos() < retentionNanos)) {
+                    || (!isOverBudget
+                            && horizon >= expiredHorizon
+                            && nowNanos - next.getPublishedNanos() < retentionNanos)) {
                 break;
             }
             batches.remove(horizon);
@@ -146,6 +152,20 @@ public final class BatchWindow {
         long graphHorizon = oldest.getPosition().horizon();
         return new Bounds(
                 graphHorizon, imagePins.isEmpty() ? graphHorizon : Math.min(graphHorizon, imagePins.firstKey()));
+    }
+
+    /** Ends the retention of the batches before {@code horizon}. */
+    public synchronized void expireBatches(long horizon) {
+        expiredHorizon = horizon;
+    }
+
+    /** If the head is the only batch and has been for {@code minAgeNanos}, revokes the suspended pins. Returns whether no pin is left. */
+    public synchronized boolean tryUnpinHead(long nowNanos, long minAgeNanos) {
+        if (!oldest.equals(head) || nowNanos - head.getPublishedNanos() < minAgeNanos) {
+            return false;
+        }
+        List.copyOf(suspendedPins).forEach(Pin::close);
+        return graphPins.isEmpty() && imagePins.isEmpty();
     }
 
     private synchronized void addPins(Map<Long, Integer> pins, long horizon, int count) {

@@ -45,6 +45,14 @@ public final class RetirementQueue {
         }
     }
 
+    /** Returns whether the next item may be needed only before {@code horizon}. */
+    public boolean hasItems(long horizon) {
+        boolean isReading = readIndex.get() < readLimit.get();
+        return isReading
+                ? ~arrays[(int) readArray.get()].getLong(readIndex.get()) < horizon
+                : writeIndex.get() > 0 && ~arrays[1 - (int) readArray.get()].getLong(0) < horizon;
+    }
+
     /** Removes up to {@code maxCount} items that are needed only before {@code horizon}. The consumer may add items. */
     public void drainItems(long horizon, long maxCount, LongConsumer consumer) {
         for (long count = 0; count < maxCount; count++) {

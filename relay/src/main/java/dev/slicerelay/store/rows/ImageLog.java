@@ -254,6 +254,13 @@ public final class ImageLog implements AutoCloseable {
         }
     }
 
+    /** Lets compaction reach every segment so far. No call of {@link #writeFrames} may be running. */
+    synchronized void closeAllSegments() {
+        flushBuffer();
+        appender.finishSegment();
+        closeIdleAppenders();
+    }
+
     public synchronized void flushBuffer() {
         appender.flushBuffer();
         bufferedAddress = Long.MAX_VALUE;

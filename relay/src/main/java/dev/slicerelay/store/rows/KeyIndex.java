@@ -297,14 +297,18 @@ public final class KeyIndex {
     /** Adds up to {@code maxCount} groups that should be packed again to {@code rewrites}. */
     void addRewrites(List<GroupRewrite> rewrites, int maxCount) {
         for (int group : locations.takeStaleGroups(getIdLimit(), maxCount)) {
-            if (table != null) {
-                long[] addresses = new long[PackedBlock.MAX_ROW_COUNT];
-                Arrays.setAll(addresses, offset -> {
-                    long entry = locations.getEntry((group << PackedBlock.GROUP_SHIFT) + offset);
-                    return (entry & KEY_ONLY) != 0 ? 0 : entry & ADDRESS_MASK;
-                });
-                rewrites.add(new GroupRewrite(getLayout(), group, addresses));
-            }
+            addRewrite(rewrites, group);
+        }
+    }
+
+    void addRewrite(List<GroupRewrite> rewrites, int group) {
+        if (table != null) {
+            long[] addresses = new long[PackedBlock.MAX_ROW_COUNT];
+            Arrays.setAll(addresses, offset -> {
+                long entry = locations.getEntry((group << PackedBlock.GROUP_SHIFT) + offset);
+                return (entry & KEY_ONLY) != 0 ? 0 : entry & ADDRESS_MASK;
+            });
+            rewrites.add(new GroupRewrite(getLayout(), group, addresses));
         }
     }
 

@@ -89,6 +89,14 @@ final class LogAppender implements AutoCloseable {
         return created;
     }
 
+    /** Makes the next frame start a new segment. */
+    void finishSegment() {
+        flushBuffer();
+        close();
+        segment = null;
+        file = null;
+    }
+
     /** Closes the file without flushing the buffer. */
     @Override
     public void close() {

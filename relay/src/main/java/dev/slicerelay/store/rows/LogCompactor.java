@@ -32,6 +32,7 @@ public final class LogCompactor implements AutoCloseable {
     private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 5;
     private static final int MAX_REWRITE_COUNT = 1 << 14;
     private static final int MIN_SCANNED_BYTES = 256 << 10;
+    private static final int MIN_ERASED_BYTES = 4 << 20;
     private static final int MAX_SCANNED_BYTES = 128 << 20;
 
     /** The garbage is measured again when this much more has accrued, or a thousandth of the live size. */
@@ -53,6 +54,7 @@ public final class LogCompactor implements AutoCloseable {
     private final Deque<LogSegment> compactedSegments = new ArrayDeque<>();
     private final List<Path> releasedFiles = new ArrayList<>();
     private @Nullable CompactionJob job;
+    private @Nullable Erasure erasure;
     private long nextCheckBytes;
 
     /** {@code indexesByOwner} is a view of the store's indexes. */
@@ -80,8 +82,14 @@ public final class LogCompactor implements AutoCloseable {
             previous.emptiedSegments.forEach(segment -> markCompacted(segment, horizon));
             previous.scans.forEach(scan -> selectLiveFrames(scan, next));
         }
-        for (KeyIndex index : indexesByOwner.values()) {
-            index.addRewrites(next.rewrites, MAX_REWRITE_COUNT - next.rewrites.size());
+        if (erasure != null) {
+            erasure.planJob(log, indexesByOwner, next, MAX_REWRITE_COUNT)
+                    .forEach(segment -> scanOffsets.putIfAbsent(segment, 0));
+        }
+        if (erasure == null || !erasure.isPacking()) {
+            for (KeyIndex index : indexesByOwner.values()) {
+                index.addRewrites(next.rewrites, MAX_REWRITE_COUNT - next.rewrites.size());
+            }
         }
         if (!scanOffsets.isEmpty() || log.getDiscardedBytes() >= nextCheckBytes) {
             addScans(next);
@@ -90,6 +98,24 @@ public final class LogCompactor implements AutoCloseable {
         if (job != null) {
             executor.execute(next);
         }
+    }
+
+    /** Makes the next steps remove every version that is garbage now. */
+    public void startErasure() {
+        erasure = new Erasure();
+    }
+
+    /** Returns whether the erasure waits only for the release of its segments, and for a checkpoint without them. */
+    public boolean isErasureCompacted() {
+        return requireNonNull(erasure).isCompacted();
+    }
+
+    /** Ends the erasure, or returns false if one of its files still exists. */
+    public boolean tryFinishErasure() {
+        if (requireNonNull(erasure).isComplete()) {
+            erasure = null;
+        }
+        return erasure == null;
     }
 
     private void installResults(CompactionJob finished, Lock writeLock) {
@@ -152,7 +178,8 @@ public final class LogCompactor implements AutoCloseable {
     private void addScans(CompactionJob next) {
         nextCheckBytes = log.getDiscardedBytes() + Math.max(MIN_CHECK_INTERVAL_BYTES, log.computeLiveBytes() / 1024);
         long excessBytes = computeExcessBytes();
-        long budget = Math.clamp(excessBytes / 2, MIN_SCANNED_BYTES, MAX_SCANNED_BYTES);
+        long budget =
+                Math.clamp(excessBytes / 2, erasure == null ? MIN_SCANNED_BYTES : MIN_ERASED_BYTES, MAX_SCANNED_BYTES);
         for (LogSegment segment : List.copyOf(scanOffsets.keySet())) {
             budget -= addScan(segment, budget, next);
             excessBytes -= getGarbageBytes(segment);

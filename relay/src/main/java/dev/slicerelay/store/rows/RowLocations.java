@@ -220,6 +220,18 @@ final class RowLocations {
         return taken;
     }
 
+    /** Returns the groups whose block has a version that no id refers to. */
+    IntStream listGroupsWithDeadRows(int idLimit) {
+        return IntStream.range(0, Math.ceilDiv(idLimit, MAX_ROW_COUNT)).filter(group -> {
+            long rows = getLong(group, PRESENT_ROWS) & getLong(group, LISTED_ROWS);
+            while (rows != 0
+                    && Addresses.isInBlock(getEntry((group << GROUP_SHIFT) + Long.numberOfTrailingZeros(rows)))) {
+                rows &= rows - 1;
+            }
+            return rows != 0;
+        });
+    }
+
     long getBlockAddress(int group) {
         return getLong(group, BLOCK_ADDRESS);
     }

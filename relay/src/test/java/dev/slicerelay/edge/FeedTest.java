@@ -1,0 +1,401 @@
+package dev.slicerelay.edge;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.keys.KeyChange;
+import dev.slicerelay.keys.KeyEvidence;
+import dev.slicerelay.keys.KeyUpdates;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.KeyOrigin;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.Rule;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An edge for the offices 1 and 2 of three. An item belongs to one office, and a share gives it to another. */
+class FeedTest {
+    private static final int ITEM = 1;
+    private static final int SHARE = 2;
+    private static final Schema SCHEMA = new Schema(
+            1,
+            List.of(
+                    createTable(1, "office", createColumn(1, ValueKind.INTEGER)),
+                    createTable(
+                            2,
+                            "item",
+                            createColumn(1, ValueKind.INTEGER),
+                            createColumn(2, ValueKind.INTEGER),
+                            createColumn(3, ValueKind.BYTES)),
+                    createTable(
+                            3,
+                            "share",
+                            createColumn(1, ValueKind.INTEGER),
+                            createColumn(2, ValueKind.INTEGER),
+                            createColumn(3, ValueKind.INTEGER))),
+            List.of(new ForeignKey("share_item", SHARE, List.of(2), ITEM, List.of(0))));
+    private static final int ITEM_COUNT = 3000;
+    private static final int VALUE_BYTES = 100;
+
+    @TempDir
+    private Path directory;
+
+    private DirectFeed feed;
+    private final List<FeedRecord> records = new ArrayList<>();
+    private final List<byte[]> encodedRecords = new ArrayList<>();
+
+    private static Column createColumn(int id, ValueKind kind) {
+        return new Column(id, "c" + id, kind, 0, kind == ValueKind.BYTES ? "bytea" : "bigint", true);
+    }
+
+    private static Table createTable(long id, String name, Column... columns) {
+        return new Table(id, "public", name, List.of(columns), List.of(0), List.of(), List.of());
+    }
+
+    private static byte[] encodeRow(Object... values) {
+        RowWriter writer = new RowWriter(values.length);
+        for (Object value : values) {
+            if (value instanceof byte[] bytes) {
+                writer.addBytes(bytes, 0, bytes.length);
+            } else {
+                writer.addLong(((Number) value).longValue());
+            }
+        }
+        return writer.finishRow();
+    }
+
+    /** Random bytes, which no encoding hides. */
+    private static byte[] createValue(long seed, int length) {
+        byte[] value = new byte[length];
+        new Random(seed).nextBytes(value);
+        return value;
+    }
+
+    private static byte[] createItem(int id, int office) {
+        return encodeRow(id, office, createValue(id, VALUE_BYTES));
+    }
+
+    @BeforeEach
+    void loadEdge() {
+        feed = new DirectFeed(directory);
+        feed.parent.beginRebuild(new Definition(
+                1,
+                SCHEMA,
+                0,
+                true,
+                List.of(
+                        new Rule(0, new Rule.OfficeColumn(0), null, 1),
+                        new Rule(ITEM, new Rule.OfficeColumn(1), null, 2),
+                        new Rule(SHARE, new Rule.OfficeColumn(1), null, 3))));
+        feed.parent.loadRows(0, 0, List.of(encodeRow(1), encodeRow(2), encodeRow(3)));
+        feed.parent.loadRows(
+                ITEM,
+                0,
+                IntStream.range(0, ITEM_COUNT)
+                        .mapToObj(id -> createItem(id, 1 + id % 3))
+                        .toList());
+        feed.commitBatch();
+        feed.setOffices(List.of("1", "2"));
+        feed.connect();
+        feed.awaitEdge();
+        ByteWriter parts = new ByteWriter();
+        feed.setDataListener(data -> {
+            parts.writeRaw(data.bytes(), 0, data.bytes().length);
+            if (data.last()) {
+                encodedRecords.add(parts.toByteArray());
+                records.add(FeedCodec.decodeRecord(parts.toByteArray(), () -> SCHEMA));
+                parts.clear();
+            }
+        });
+    }
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    private void commitAndCheck() {
+        feed.commitBatch();
+        feed.awaitEdge();
+        FeedPropertyTest.checkEdge(feed);
+    }
+
+    private <T extends FeedRecord> Stream<T> streamRecords(Class<T> type) {
+        return records.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    private long countItemImages() {
+        return streamRecords(FeedRecord.Rows.class)
+                .filter(rows -> rows.table() == ITEM && rows.kind() != FeedRecord.RowKind.KEY)
+                .mapToLong(rows -> rows.values().size())
+                .sum();
+    }
+
+    private void disconnectBeyondTheWindow() {
+        feed.disconnect();
+        feed.runTasks(Long.MAX_VALUE);
+        feed.commitBatch();
+        feed.advanceClock(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void sendsOnlyTheRowsThatTheEdgeLacks() {
+        IntStream.range(0, 300).forEach(id -> feed.parent.upsertRow(SHARE, 0, encodeRow(id, 2, id)));
+        commitAndCheck();
+        assertThat(countItemImages()).as("the shared items of office 3").isEqualTo(100);
+
+        records.clear();
+        feed.setOffices(List.of("1", "2", "3"));
+        commitAndCheck();
+        assertThat(countItemImages()).as("the other items of office 3").isEqualTo(ITEM_COUNT / 3 - 100);
+    }
+
+    @Test
+    void catchesUpFromItsCheckpointWithTheChangedRows() {
+        feed.edge.writeCheckpoint();
+        disconnectBeyondTheWindow();
+        feed.parent.upsertRow(ITEM, 0, encodeRow(0, 1, createValue(-1, 10)));
+        feed.parent.upsertRow(ITEM, 0, createItem(1, 3));
+        feed.parent.upsertRow(ITEM, 0, createItem(2, 2));
+        feed.parent.deleteRow(ITEM, 0, encodeRow(3));
+        feed.commitBatch();
+        assertThat(feed.edge.openCheckpoint().horizon()).isOne();
+
+        feed.connect();
+        commitAndCheck();
+        assertThat(streamRecords(FeedRecord.Begin.class))
+                .singleElement()
+                .matches(begin -> begin.from().horizon() == 1);
+        assertThat(countItemImages()).isEqualTo(2);
+    }
+
+    /** The table has several ranges, so commits and changes of the scope fall into each scan. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void copiesALargeTableWhileItChanges(int seed) {
+        int itemCount = 140_000;
+        Random random = new Random(seed);
+        feed.disconnect();
+        feed.setDataListener(_ -> {});
+        IntStream.range(0, itemCount)
+                .forEach(id -> feed.parent.upsertRow(ITEM, 0, encodeRow(id, 1 + id % 3, createValue(id, 8))));
+        feed.commitBatch();
+        disconnectBeyondTheWindow();
+        if (seed > 1) {
+            feed.edge.close();
+        }
+        feed.connect();
+        for (int step = 0; step < 120; step++) {
+            feed.runTasks(2 + random.nextInt(4));
+            if (step % 20 == 5 * seed) {
+                feed.setOffices(Stream.of("1", "2", "3")
+                        .filter(_ -> random.nextInt(3) > 0)
+                        .toList());
+            }
+            random.ints(300, 0, itemCount).forEach(id -> {
+                switch (random.nextInt(4)) {
+                    case 0 -> feed.parent.deleteRow(ITEM, 0, encodeRow(id));
+                    case 1 -> feed.parent.upsertRow(SHARE, 0, encodeRow(id % 2000, 1 + random.nextInt(3), id));
+                    default ->
+                        feed.parent.upsertRow(
+                                ITEM, 0, encodeRow(id, 1 + random.nextInt(3), createValue(random.nextInt(), 8)));
+                }
+            });
+            feed.commitBatch();
+            // Ids of deleted rows pass to other keys.
+            feed.advanceClock(Duration.ofSeconds(10));
+        }
+        commitAndCheck();
+    }
+
+    @Test
+    void sendsARowLargerThanTheCreditInParts() {
+        feed.parent.upsertRow(ITEM, 0, encodeRow(0, 1, createValue(-1, (int) EdgeSession.MAX_UNCONSUMED_BYTES + 1000)));
+        feed.parent.upsertRow(ITEM, 0, encodeRow(1, 1, createValue(-2, 10)));
+        commitAndCheck();
+    }
+
+    @Test
+    void tellsTheEdgeOnlyOfItsOwnPauses() {
+        DeliveryPolicy.OfficePause pause = new DeliveryPolicy.OfficePause(true, 0, 0, 0, Set.of(), "");
+        feed.parent.applyPolicy(DeliveryPolicy.fromPauses(false, Map.of("1", pause, "3", pause)));
+        feed.commitBatch();
+        feed.commitBatch();
+        feed.parent.applyPolicy(DeliveryPolicy.UNRESTRICTED);
+        commitAndCheck();
+
+        // The edge lagged behind the whole pause, and still gets it around the same batches.
+        assertThat(records.stream().flatMap(record -> switch (record) {
+                    case FeedRecord.Policy next ->
+                        Stream.of("pause " + next.policy().offices().keySet());
+                    case FeedRecord.Commit commit ->
+                        Stream.of("commit " + commit.position().horizon());
+                    default -> Stream.<String>empty();
+                }))
+                .containsExactly("pause [1]", "commit 2", "commit 3", "pause []", "commit 4");
+    }
+
+    private void changeKey(int oldId, int newId, int newOffice) {
+        KeyUpdates updates = new KeyUpdates();
+        RowReader oldRow = new RowReader(SCHEMA.getTable(ITEM).columns());
+        RowReader newRow = new RowReader(SCHEMA.getTable(ITEM).columns());
+        byte[] oldImage = feed.getParentStore()
+                .getImages()
+                .readImage(feed.getParentStore()
+                        .getAddress(ITEM, feed.getParentStore().findRow(ITEM, encodeRow(oldId))));
+        updates.addRecord(SCHEMA.getTable(ITEM), oldRow.wrap(oldImage), newRow.wrap(createItem(newId, newOffice)));
+        feed.parent.expectKeyChanges(KeyEvidence.forUpdates(updates));
+        feed.parent.deleteRow(ITEM, 0, encodeRow(oldId));
+        feed.parent.upsertRow(ITEM, 0, createItem(newId, newOffice));
+        feed.commitBatch();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void passesOnTheKeyChangesOfItsOwnRows(boolean isDisconnected) {
+        if (isDisconnected) {
+            disconnectBeyondTheWindow();
+        }
+        changeKey(0, 10_000, 1);
+        changeKey(10_000, 10_001, 1);
+        changeKey(2, 10_002, 3);
+        changeKey(5, 10_005, 1);
+        if (isDisconnected) {
+            feed.connect();
+        }
+        commitAndCheck();
+
+        List<KeyOrigin> origins = requireNonNull(feed.edge.getPublished())
+                .ledger()
+                .getKeyLog()
+                .createTracer(
+                        SCHEMA.getTable(ITEM),
+                        1,
+                        feed.getEdgeStore().getPosition().horizon())
+                .traceKeys(List.of(encodeRow(10_001), encodeRow(10_005)));
+        assertThat(origins).extracting(KeyOrigin::kind).containsExactly(KeyOrigin.Kind.KNOWN, KeyOrigin.Kind.NEW);
+        assertThat(origins.getFirst().previousKey()).isEqualTo(encodeRow(0));
+        assertThat(streamRecords(FeedRecord.KeyChanges.class)
+                        .flatMap(keys -> keys.changes().stream())
+                        .map(KeyChange.Row.class::cast)
+                        .flatMap(row -> Stream.of(row.key(), row.previousKey())))
+                .doesNotContain(encodeRow(2), encodeRow(5), encodeRow(10_002));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasesTheRowsOfAnOfficeThatLeavesFromItsFiles(boolean restarts) throws IOException {
+        // A row above 1 KiB stays a record, and the others are in blocks.
+        byte[] oldValue = createValue(-1, 2000);
+        byte[] value = createValue(-2, 2000);
+        feed.parent.upsertRow(ITEM, 0, encodeRow(1, 2, oldValue));
+        commitAndCheck();
+        feed.parent.upsertRow(ITEM, 0, encodeRow(1, 2, value));
+        commitAndCheck();
+        feed.edge.writeCheckpoint();
+        assertThat(readEdgeFiles()).contains(toText(oldValue), toText(value));
+        long imageBytes = feed.getEdgeStore().getLiveImageBytes();
+
+        feed.setOffices(List.of("1"));
+        commitAndCheck();
+        if (restarts) {
+            feed.edge.writeCheckpoint();
+            feed.edge.openCheckpoint();
+            feed.connect();
+        }
+        for (int second = 0; second < 100 && feed.getEdgeStore().getUnerasedHorizon() > 0; second++) {
+            feed.advanceClock(Duration.ofSeconds(1));
+            feed.runTasks(Long.MAX_VALUE);
+            feed.edge.awaitCheckpoint();
+        }
+
+        assertThat(feed.getEdgeStore().getUnerasedHorizon()).isZero();
+        assertThat(readEdgeFiles()).doesNotContain(toText(oldValue), toText(value));
+        assertThat(feed.getEdgeStore().getLiveImageBytes()).isLessThan(imageBytes * 55 / 100);
+        FeedPropertyTest.checkEdge(feed);
+    }
+
+    private static String toText(byte[] bytes) {
+        return new String(bytes, StandardCharsets.ISO_8859_1);
+    }
+
+    private String readEdgeFiles() throws IOException {
+        StringBuilder text = new StringBuilder();
+        try (Stream<Path> files = Files.walk(directory.resolve("edge"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                text.append(toText(Files.readAllBytes(file)));
+            }
+        }
+        return text.toString();
+    }
+
+    @Test
+    void decodesMutatedRecordsOrRejectsThem() {
+        IntStream.range(0, 30).forEach(id -> feed.parent.upsertRow(SHARE, 0, encodeRow(id, 1 + id % 2, id)));
+        feed.commitBatch();
+        changeKey(0, 10_000, 1);
+        feed.awaitEdge();
+        feed.setOffices(List.of("2", "3", "4"));
+        commitAndCheck();
+        feed.advanceClock(Duration.ofSeconds(1));
+        feed.runTasks(Long.MAX_VALUE);
+        feed.advanceClock(Duration.ofSeconds(1));
+        feed.runTasks(Long.MAX_VALUE);
+        encodedRecords.add(FeedCodec.encodeRecord(new FeedRecord.Policy(DeliveryPolicy.ALL_PAUSED), SCHEMA));
+        assertThat(records.stream().<Class<?>>map(Object::getClass))
+                .contains(
+                        FeedRecord.Begin.class,
+                        FeedRecord.Rows.class,
+                        FeedRecord.KeyChanges.class,
+                        FeedRecord.Confirmation.class);
+
+        Random random = new Random(1);
+        encodedRecords.forEach(
+                bytes -> fuzzDecoder(random, bytes, mutated -> FeedCodec.decodeRecord(mutated, () -> SCHEMA)));
+        fuzzDecoder(random, feed.edge.createSubscription().encodeState(), Subscription::decodeState);
+    }
+
+    private static void fuzzDecoder(Random random, byte[] bytes, Consumer<byte[]> decoder) {
+        for (int count = 0; count < 500; count++) {
+            byte[] mutated =
+                    Arrays.copyOf(bytes, random.nextInt(4) == 0 ? 1 + random.nextInt(bytes.length) : bytes.length);
+            for (int change = random.nextInt(3); change >= 0; change--) {
+                // The edits are at the end of a record.
+                int distance = random.nextInt(random.nextBoolean() ? mutated.length : Math.min(40, mutated.length));
+                mutated[mutated.length - 1 - distance] = (byte) random.nextInt();
+            }
+            Throwable failure = Assertions.catchThrowable(() -> decoder.accept(mutated));
+            if (failure != null) {
+                assertThat(failure).isInstanceOf(MalformedDataException.class);
+            }
+        }
+    }
+}
