@@ -40,13 +40,13 @@ import java.util.stream.Stream;
 /**
  * Measures a relay's store and first loads with {@link GeneratedRows}. Arguments: a directory, the row count, the {@link
  * GeneratedRows.Shape}, and the number of changes. It builds the store unless the directory exists. The properties {@code
- * benchmark.loads}, {@code benchmark.liveBatches}, {@code benchmark.batchSize} and {@code benchmark.moves} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
+ * benchmark.loads}, {@code benchmark.liveBatches}, {@code benchmark.batchSize}, {@code benchmark.catchUps}, {@code benchmark.checkpointSeconds} and {@code benchmark.moves} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
  *
  * <p>The ledger's clock advances as at the peak rate, so the window and the checkpoints span as many changes as in a relay.
  */
 public final class StoreBenchmark {
     private static final int PEAK_RATE = 12_000;
-    private static final int CHECKPOINT_SECONDS = 60;
+    private static final int CHECKPOINT_SECONDS = Integer.getInteger("benchmark.checkpointSeconds", 60);
     private static final int LOADED_ROW_COUNT = 8000;
     private static final int CHUNK_BYTES = 256 << 10;
 
@@ -117,7 +117,9 @@ public final class StoreBenchmark {
                 measureChanges(store, ledger, changeCount);
                 measureFirstLoads(ledger);
             }
+            Position start = store.getPosition();
             measureLiveBatches(store, ledger);
+            measureCatchUps(ledger, start);
             measureMoves(store, ledger);
         }
     }
@@ -212,6 +214,19 @@ public final class StoreBenchmark {
                 nanos[nanos.length * 99 / 100] / 1e6,
                 nanos[nanos.length - 1] / 1e6,
                 1e9 * batchSize * Math.ceilDiv(nanos.length, 2) / secondHalfNanos);
+    }
+
+    /** Offices return that have missed all live batches. */
+    private static void measureCatchUps(Ledger ledger, Position start) {
+        ledger.awaitLog();
+        for (int office = 700; office < 700 + Integer.getInteger("benchmark.catchUps", 0); office++) {
+            String officeId = Integer.toString(office);
+            measurePhase("catch-up, rows", () -> {
+                try (Plan plan = Objects.requireNonNull(ledger.planCatchUp(officeId, start))) {
+                    return plan.getRowCount();
+                }
+            });
+        }
     }
 
     /** Makes each move, and then undoes it, until there have been {@code benchmark.moves}. With {@code benchmark.yieldingCheckpoints} true or false, a checkpoint starts just before each later move. */
