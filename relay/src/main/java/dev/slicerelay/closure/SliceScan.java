@@ -64,7 +64,7 @@ final class SliceScan {
         }
     }
 
-    /** Scans the range that {@code index} describes, for rows of any horizon. */
+    /** Scans the range that {@code index} describes. */
     void scanRange(int fromRow, int toRow, SlotIndex index) {
         int pageCount = Math.ceilDiv(toRow - fromRow, PAGE_LENGTH);
         int sum = 0;
@@ -78,21 +78,40 @@ final class SliceScan {
         buffer[PAGE_LENGTH] = sum;
         for (int page = 0; page < pageCount; page++) {
             int firstRow = fromRow + page * PAGE_LENGTH;
+            if (!index.mayHaveRows(page, slot) || !hasChangedRows(firstRow)) {
+                continue;
+            }
             if (index.isTransposed(page)) {
                 scanTransposedPage(firstRow, page, index);
             } else if (index.isCandidate(page, slot)) {
                 scanDecodedPage(firstRow, Math.min(PAGE_LENGTH, toRow - firstRow), index.isMixed(page));
-            } else if (index.isMixed(page)) {
+            } else {
                 scanPage(firstRow, Math.min(PAGE_LENGTH, toRow - firstRow));
             }
         }
+    }
+
+    private boolean hasChangedRows(int firstRow) {
+        int endBlock = (firstRow >> BLOCK_SHIFT) + (PAGE_LENGTH >> BLOCK_SHIFT);
+        return changedAfter < 0 || table.findChangedBlock(firstRow >> BLOCK_SHIFT, endBlock, changedAfter) < endBlock;
+    }
+
+    /** Returns a bit for each of the 64 rows from {@code firstRow} on that may have changed. */
+    private long findChangedRows(int firstRow) {
+        long rows = changedAfter < 0 ? -1 : 0;
+        for (int offset = 0; changedAfter >= 0 && offset < Long.SIZE; offset += 1 << BLOCK_SHIFT) {
+            if (table.blockHorizons.getLong((firstRow + offset) >> BLOCK_SHIFT) > changedAfter) {
+                rows |= ((1L << (1 << BLOCK_SHIFT)) - 1) << offset;
+            }
+        }
+        return rows;
     }
 
     private void scanTransposedPage(int firstRow, int page, SlotIndex index) {
         int memberCount = 0;
         for (int word = 0; word < SlotIndex.WORDS_PER_PAGE; word++) {
             long staleRows = index.getStaleRows(page, word);
-            for (long rows = index.getRows(page, slot, word) | staleRows; rows != 0; rows &= rows - 1) {
+            for (long rows = (index.getRows(page, slot, word) | staleRows) & findChangedRows(firstRow + word * Long.SIZE); rows != 0; rows &= rows - 1) {
                 int row = firstRow + word * Long.SIZE + Long.numberOfTrailingZeros(rows);
                 if ((staleRows & (1L << row)) == 0 || filter.test(sliceSets.getInt(row))) {
                     buffer[memberCount++] = row;

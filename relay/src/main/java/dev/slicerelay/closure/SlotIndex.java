@@ -156,6 +156,10 @@ final class SlotIndex {
         return byteCount;
     }
 
+    boolean mayHaveRows(int page, int slot) {
+        return isMixed(page) || isCandidate(page, slot) || isTransposed(page);
+    }
+
     boolean isMixed(int page) {
         return (mixedPages[page / Long.SIZE] & (1L << page)) != 0;
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link SlotIndex}es of the ranges that many offices scan in a short time, as when a fleet loads. They take up to a sixth of the heap
+ * The {@link SlotIndex}es of the ranges that many offices scan in a short time, as when a fleet loads or returns. They take up to a sixth of the heap
  * limit, and are dropped after a minute with few scans.
  *
  * <p>The store's readers call {@link #findIndex}. The writer calls the other methods while they are excluded.
@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class SlotIndexCache {
     /** Building an index costs about what it saves this many scans. */
     private static final int MIN_SCAN_COUNT = 6;
+
+    /** A scan of all rows counts as this many scans of changed rows. */
+    private static final int FULL_SCAN_WEIGHT = 4;
 
     private static final int MIN_ROW_COUNT = 4096;
     private static final long PERIOD_MICROS = 60_000_000;
@@ -33,6 +36,12 @@ final class SlotIndexCache {
     private static final class Entry {
         final AtomicInteger scanCount = new AtomicInteger();
         volatile @Nullable SlotIndex index;
+
+        /** Returns true once, when the scans justify an index. */
+        boolean countScan(int weight) {
+            int remainingWeight = MIN_SCAN_COUNT * FULL_SCAN_WEIGHT - scanCount.getAndAdd(weight);
+            return remainingWeight > 0 && remainingWeight <= weight;
+        }
     }
 
     SlotIndexCache(long maxByteCount) {
@@ -45,21 +54,28 @@ final class SlotIndexCache {
 
     /** Counts a scan of [fromRow, toRow) for {@code slot}, and returns an index for it if that is a whole range and has one. */
     @Nullable
-    SlotIndex findIndex(TableGraph table, int fromRow, int toRow, int slot, OfficeSets sets, int slotLimit) {
+    SlotIndex findIndex(TableGraph table, int fromRow, int toRow, int slot, long changedAfter, OfficeSets sets, int slotLimit) {
         if (fromRow % SlotIndex.RANGE_LENGTH != 0
                 || toRow - fromRow != Math.min(SlotIndex.RANGE_LENGTH, table.getRowLimit() - fromRow)
-                || toRow - fromRow < MIN_ROW_COUNT) {
+                || toRow - fromRow < MIN_ROW_COUNT
+                || (changedAfter >= 0 && !hasChangedRows(table, fromRow, toRow, changedAfter))) {
             return null;
         }
-        periodScanCount.increment();
+        int weight = changedAfter < 0 ? FULL_SCAN_WEIGHT : 1;
+        periodScanCount.add(weight);
         Entry entry = entries.computeIfAbsent(toKey(table, fromRow), _ -> new Entry());
         // Other scans go without the index while one builds it.
-        if (entry.index == null && entry.scanCount.incrementAndGet() == MIN_SCAN_COUNT) {
+        if (entry.index == null && entry.countScan(weight)) {
             entry.index = new SlotIndex(table.rows.sliceSets, sets, fromRow, slotLimit, this::tryReserveBytes);
             hasIndexes = true;
         }
         SlotIndex index = entry.index;
         return index != null && index.coversSlot(slot) ? index : null;
+    }
+
+    private static boolean hasChangedRows(TableGraph table, int fromRow, int toRow, long changedAfter) {
+        int endBlock = Math.ceilDiv(toRow, 1 << StoredTable.BLOCK_SHIFT);
+        return table.rows.findChangedBlock(fromRow >> StoredTable.BLOCK_SHIFT, endBlock, changedAfter) < endBlock;
     }
 
     private boolean tryReserveBytes(long addedBytes) {
@@ -100,7 +116,7 @@ final class SlotIndexCache {
             return;
         }
         periodStartMicros = nowMicros;
-        if (periodScanCount.sumThenReset() < (long) MIN_SCAN_COUNT * entries.size()) {
+        if (periodScanCount.sumThenReset() < (long) MIN_SCAN_COUNT * FULL_SCAN_WEIGHT * entries.size()) {
             entries.clear();
             byteCount.set(0);
             hasIndexes = false;

@@ -194,9 +194,7 @@ public abstract class TableStore implements Slices, AutoCloseable {
         TableGraph scanned = getCommittedTable(table);
         int endRow = Math.min(toRow, scanned.getRowLimit());
         SliceScan scan = new SliceScan(scanned.rows, getSets(), slot, changedAfter, consumer);
-        SlotIndex index = changedAfter < 0
-                ? slotIndexes.findIndex(scanned, fromRow, endRow, slot, getSets(), getSlotLimit())
-                : null;
+        SlotIndex index = slotIndexes.findIndex(scanned, fromRow, endRow, slot, changedAfter, getSets(), getSlotLimit());
         if (index == null) {
             scan.scanRows(fromRow, endRow);
         } else {

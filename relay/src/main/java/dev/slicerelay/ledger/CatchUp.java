@@ -95,7 +95,11 @@ final class CatchUp {
                 (images.getCreatedHorizon(address) > fromHorizon ? upserts.inserts() : upserts.updates()).add(row);
             }
         });
-        view.scanRows(table, fromHorizon, prefetcher);
+        view.scanRows(table, fromHorizon, (row, address) -> {
+            if (images.mayHaveChangedAfter(address, fromHorizon)) {
+                prefetcher.accept(row, address);
+            }
+        });
         prefetcher.flushRows();
         return upserts;
     }

@@ -104,6 +104,7 @@ public final class StoreResources implements AutoCloseable {
             position = new Position(state.readFixedLong(), state.readFixedLong(), state.readFixedLong());
             regions.readState(state);
             checkpointer.restoreMemory(position, manifest, listMemories(), log.readState(state));
+            sealSegments();
             deleteUnneededFiles();
             return Optional.of(ownerState);
         } catch (IOException | UncheckedIOException | MalformedDataException e) {
@@ -194,6 +195,12 @@ public final class StoreResources implements AutoCloseable {
 
         checkpointer.compactCopies();
         position = newPosition;
+        sealSegments();
+    }
+
+    /** A batch gives its versions the horizon after the previous commit's, even if it commits at that same horizon. */
+    private void sealSegments() {
+        log.sealSegments(position.horizon() + 1);
     }
 
     /** Frees the replaced sets, and the ids and addresses that are needed only before the respective horizon. It also advances compaction. */

@@ -2,6 +2,7 @@ package dev.slicerelay.closure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntPredicate;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.store.memory.PackedArray;
@@ -64,6 +65,12 @@ class SlotIndexTest {
     }
 
     private static void checkScans(SliceStore store, int slot) {
+        checkScans(store, slot, -1);
+        checkScans(store, slot, store.getPosition().horizon() - 1);
+    }
+
+    /** A scan may also visit members that have not changed after {@code changedAfter}. */
+    private static void checkScans(SliceStore store, int slot, long changedAfter) {
         for (Entity entity : Entity.values()) {
             int table = entity.ordinal();
             IntArrayList scanned = new IntArrayList();
@@ -73,11 +80,14 @@ class SlotIndexTest {
                         row,
                         row + SlotIndex.RANGE_LENGTH,
                         slot,
-                        -1,
+                        changedAfter,
                         (member, address) -> scanned.add(address == store.getAddress(table, member) ? member : -1));
             }
+            IntPredicate isMember = row -> store.getSets().containsOffice(store.getSet(table, row), slot);
+            IntPredicate isChanged = row -> changedAfter < 0 || store.getImages().getChangedHorizon(store.getAddress(table, row)) > changedAfter;
+            scanned.removeIf((int row) -> row >= 0 && isMember.test(row) && !isChanged.test(row));
             int[] expected = IntStream.range(0, store.getRowLimit(table))
-                    .filter(row -> store.getSets().containsOffice(store.getSet(table, row), slot))
+                    .filter(isMember.and(isChanged))
                     .toArray();
             assertThat(Arrays.mismatch(scanned.toIntArray(), expected))
                     .as("%s for slot %d", entity, slot)

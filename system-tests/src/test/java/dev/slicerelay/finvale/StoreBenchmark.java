@@ -117,6 +117,7 @@ public final class StoreBenchmark {
                 measureChanges(store, ledger, changeCount);
                 measureFirstLoads(ledger);
             }
+            commitBatch(store, ledger, changes.createBatch(1));
             Position start = store.getPosition();
             measureLiveBatches(store, ledger);
             measureCatchUps(ledger, start);

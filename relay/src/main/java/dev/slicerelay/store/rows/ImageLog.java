@@ -2,6 +2,8 @@ package dev.slicerelay.store.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Iterator;
+import java.util.ArrayList;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
@@ -54,6 +56,9 @@ public final class ImageLog implements AutoCloseable {
 
     /** Copied on write. */
     private volatile Int2ObjectOpenHashMap<LogSegment> segments = new Int2ObjectOpenHashMap<>();
+
+    /** The segments whose {@link LogSegment#maxChangedHorizon} is not set. This object's monitor guards it. */
+    private final List<LogSegment> unsealedSegments = new ArrayList<>();
 
     /** The address of the first record that {@link #appender} buffers. */
     private volatile long bufferedAddress = Long.MAX_VALUE;
@@ -271,11 +276,32 @@ public final class ImageLog implements AutoCloseable {
                 minCapacity, Math.clamp(computeLiveBytes() / 32, MIN_SEGMENT_BYTES, Addresses.MAX_SEGMENT_BYTES));
         try {
             LogSegment segment = LogSegment.createFile(directory, ++lastNumber, holdsBlocks, capacity);
-            editSegments(map -> map.put(segment.number, segment));
+            addSegment(segment);
             return segment;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create an image log segment in " + directory, e);
         }
+    }
+
+    private synchronized void addSegment(LogSegment segment) {
+        editSegments(map -> map.put(segment.number, segment));
+        unsealedSegments.add(segment);
+    }
+
+    /** States that no version was written after {@code horizon}, which then holds for each closed segment for good. */
+    public synchronized void sealSegments(long horizon) {
+        for (Iterator<LogSegment> unsealed = unsealedSegments.iterator(); unsealed.hasNext(); ) {
+            LogSegment segment = unsealed.next();
+            if (!segment.isOpen) {
+                segment.maxChangedHorizon = horizon;
+                unsealed.remove();
+            }
+        }
+    }
+
+    /** Implements {@link RowImages#mayHaveChangedAfter}. */
+    boolean mayHaveChangedAfter(long address, long horizon) {
+        return findSegment(address).maxChangedHorizon > horizon;
     }
 
     /** Accounts for a frame to which an index starts to point. */
@@ -340,7 +366,7 @@ public final class ImageLog implements AutoCloseable {
         lastNumber = (int) input.readVarint();
         for (int remaining = input.readLength(); remaining > 0; remaining--) {
             LogSegment segment = LogSegment.readState(directory, input);
-            editSegments(map -> map.put(segment.number, segment));
+            addSegment(segment);
             files.put(segment.path, segment.writtenBytes);
         }
         return files;

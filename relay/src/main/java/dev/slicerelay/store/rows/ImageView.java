@@ -106,6 +106,11 @@ final class ImageView implements RowImages {
     }
 
     @Override
+    public boolean mayHaveChangedAfter(long address, long horizon) {
+        return log.mayHaveChangedAfter(address, horizon);
+    }
+
+    @Override
     public long getCreatedHorizon(long address) {
         if (!Addresses.isInBlock(address)) {
             return log.readRecord(address).createdHorizon();

@@ -56,6 +56,9 @@ final class LogSegment implements AutoCloseable {
     /** The last horizon at which an index pointed into this segment, once it is compacted. */
     long lastNeededHorizon = Long.MAX_VALUE;
 
+    /** No version in it was written after this horizon. */
+    volatile long maxChangedHorizon = Long.MAX_VALUE;
+
     // The range of the last read-ahead. Threads may race, because it affects only speed.
     private int readAheadStart;
     private int readAheadEnd;

@@ -33,6 +33,9 @@ public interface RowImages {
     /** Returns the horizon of the batch that wrote this version. */
     long getChangedHorizon(long address);
 
+    /** Returns false only if {@link #getChangedHorizon} is at most {@code horizon}. It reads nothing from the disk. */
+    boolean mayHaveChangedAfter(long address, long horizon);
+
     /** Returns the horizon since which the row's key had existed continuously when this version was written. */
     long getCreatedHorizon(long address);
 }
