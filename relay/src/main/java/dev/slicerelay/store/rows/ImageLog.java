@@ -65,6 +65,10 @@ public final class ImageLog implements AutoCloseable {
 
     private volatile @Nullable MalformedDataException damage;
     private volatile ImageView view = new ImageView(this);
+
+    /** Describes the last {@link #prefetchImages} of any thread. */
+    private volatile boolean hasWaitedForDisk;
+
     private int lastNumber;
     private long discardedBytes;
 
@@ -97,7 +101,7 @@ public final class ImageLog implements AutoCloseable {
         }
     }
 
-    /** Implements {@link RowImages#prefetchImages}. Once a load has waited for the disk, it requests the remaining frames together. */
+    /** Implements {@link RowImages#prefetchImages}. Once a load of this call or the last has waited for the disk, it requests the remaining frames together. */
     void prefetchImages(long[] addresses) {
         // The look-ups have a loop of their own, because their mispredicted branches would serialize the loads.
         @Nullable LogSegment[] owners = new LogSegment[addresses.length];
@@ -113,17 +117,25 @@ public final class ImageLog implements AutoCloseable {
             }
         }
         try {
-            boolean hasStartedReads = false;
+            boolean hasStartedReads = hasWaitedForDisk && frameCount > 1;
+            boolean hasWaited = false;
+            if (hasStartedReads) {
+                startReads(owners, offsets, 0, frameCount);
+            }
             for (int start = 0; start < frameCount; start += FRAMES_PER_DISK_CHECK) {
                 int end = Math.min(frameCount, start + FRAMES_PER_DISK_CHECK);
                 long startNanos = System.nanoTime();
                 for (int frame = start; frame < end; frame++) {
                     addresses[frame] = requireNonNull(owners[frame]).prefetchFrame(offsets[frame]);
                 }
-                if (!hasStartedReads && System.nanoTime() - startNanos > 4 * LogSegment.MIN_DISK_READ_NANOS) {
+                hasWaited |= System.nanoTime() - startNanos > 4 * LogSegment.MIN_DISK_READ_NANOS;
+                if (hasWaited && !hasStartedReads) {
                     hasStartedReads = true;
                     startReads(owners, offsets, end, frameCount);
                 }
+            }
+            if (frameCount > 1 && hasWaited != hasWaitedForDisk) {
+                hasWaitedForDisk = hasWaited;
             }
         } catch (InternalError e) {
             throw recordDamage(new MalformedDataException("cannot read the image log in " + directory, e));
