@@ -95,8 +95,8 @@ public abstract class TableStore implements Slices, AutoCloseable {
     }
 
     /**
-     * With {@code mayYield}, a batch that would have to copy many pages for the checkpoint cancels it instead, unless the previous one was
-     * not completed either. The result is then the position that was durable before.
+     * With {@code mayYield}, a batch that would have to copy many pages for the checkpoint cancels it instead, unless the last one has
+     * failed or the last two were cancelled. The result is then the position that was durable before.
      */
     public final CompletableFuture<Position> startCheckpoint(boolean mayYield) {
         requireBetweenBatches("startCheckpoint");

@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 
 /**
  * Measures how a store's memory and time depend on the number of offices. Each office has {@value #LISTS_PER_OFFICE} random
- * lists. Arguments: a directory, the row count and the office count.
+ * lists. Arguments: a directory, the row count and the office count. The property {@code benchmark.movesOnly} skips the other phases.
  */
 public final class FleetSizeBenchmark {
     private static final int LISTS_PER_OFFICE = 3;
@@ -75,6 +75,10 @@ public final class FleetSizeBenchmark {
     }
 
     private void measurePhases() {
+        if (Boolean.getBoolean("benchmark.movesOnly")) {
+            IntStream.range(0, 4).forEach(this::measureMove);
+            return;
+        }
         MixedWorkload workload = new MixedWorkload(data, sliceStore, random);
         for (int run = 0; run < 2; run++) {
             measurePhase("1,000 batches of peak load, bytes of each", () -> runBatches(1000, workload::writeChange));

@@ -42,11 +42,17 @@ public final class Checkpointer implements AutoCloseable {
     /** A list's move changes most pages of the sets, and would copy gigabytes. */
     private static final int MAX_COPY_COUNT_BEFORE_YIELD = 4096;
 
+    /** Every third checkpoint completes, however large the batches are. */
+    private static final int MAX_YIELD_COUNT = 2;
+
     private final Path directory;
     private final Consumer<MalformedDataException> damageListener;
     private @Nullable Thread thread;
     private @Nullable PageSnapshot snapshot;
     private volatile boolean isRunning;
+
+    /** The number of consecutive checkpoints before {@link #snapshot} that have yielded. */
+    private int yieldCount;
 
     // The checkpoint thread owns the next three fields while it runs.
     private Position durablePosition = Position.NONE;
@@ -89,8 +95,9 @@ public final class Checkpointer implements AutoCloseable {
                 memories.stream().flatMap(memory -> memory.getArrays().stream()).toList();
         PageSnapshot pages =
                 new PageSnapshot(arrays, snapshot, Runtime.getRuntime().maxMemory() / 8, directory);
-        // Every second checkpoint completes, however large the batches are.
-        if (mayYield && (snapshot == null ? !durablePosition.equals(Position.NONE) : snapshot.isCommitted())) {
+        yieldCount = snapshot != null && snapshot.hasYielded() ? yieldCount + 1 : 0;
+        boolean hasFailed = snapshot != null && !snapshot.hasYielded() && !snapshot.isCommitted();
+        if (mayYield && !hasFailed && yieldCount < MAX_YIELD_COUNT && !durablePosition.equals(Position.NONE)) {
             pages.allowYield(MAX_COPY_COUNT_BEFORE_YIELD);
         }
         snapshot = pages;
