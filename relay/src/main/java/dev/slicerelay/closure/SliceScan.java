@@ -111,7 +111,10 @@ final class SliceScan {
         int memberCount = 0;
         for (int word = 0; word < SlotIndex.WORDS_PER_PAGE; word++) {
             long staleRows = index.getStaleRows(page, word);
-            for (long rows = (index.getRows(page, slot, word) | staleRows) & findChangedRows(firstRow + word * Long.SIZE); rows != 0; rows &= rows - 1) {
+            for (long rows = (index.getRows(page, slot, word) | staleRows)
+                            & findChangedRows(firstRow + word * Long.SIZE);
+                    rows != 0;
+                    rows &= rows - 1) {
                 int row = firstRow + word * Long.SIZE + Long.numberOfTrailingZeros(rows);
                 if ((staleRows & (1L << row)) == 0 || filter.test(sliceSets.getInt(row))) {
                     buffer[memberCount++] = row;

@@ -54,7 +54,8 @@ final class SlotIndexCache {
 
     /** Counts a scan of [fromRow, toRow) for {@code slot}, and returns an index for it if that is a whole range and has one. */
     @Nullable
-    SlotIndex findIndex(TableGraph table, int fromRow, int toRow, int slot, long changedAfter, OfficeSets sets, int slotLimit) {
+    SlotIndex findIndex(
+            TableGraph table, int fromRow, int toRow, int slot, long changedAfter, OfficeSets sets, int slotLimit) {
         if (fromRow % SlotIndex.RANGE_LENGTH != 0
                 || toRow - fromRow != Math.min(SlotIndex.RANGE_LENGTH, table.getRowLimit() - fromRow)
                 || toRow - fromRow < MIN_ROW_COUNT

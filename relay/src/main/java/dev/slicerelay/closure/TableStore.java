@@ -194,7 +194,8 @@ public abstract class TableStore implements Slices, AutoCloseable {
         TableGraph scanned = getCommittedTable(table);
         int endRow = Math.min(toRow, scanned.getRowLimit());
         SliceScan scan = new SliceScan(scanned.rows, getSets(), slot, changedAfter, consumer);
-        SlotIndex index = slotIndexes.findIndex(scanned, fromRow, endRow, slot, changedAfter, getSets(), getSlotLimit());
+        SlotIndex index =
+                slotIndexes.findIndex(scanned, fromRow, endRow, slot, changedAfter, getSets(), getSlotLimit());
         if (index == null) {
             scan.scanRows(fromRow, endRow);
         } else {

@@ -285,7 +285,8 @@ class CompactionPropertyTest {
     private static void checkVersion(RowImages images, long address, Version expected) {
         assertThat(images.readImage(address)).isEqualTo(expected.image());
         assertThat(images.getChangedHorizon(address)).isEqualTo(expected.changedHorizon());
-        assertThat(images.mayHaveChangedAfter(address, expected.changedHorizon() - 1)).isTrue();
+        assertThat(images.mayHaveChangedAfter(address, expected.changedHorizon() - 1))
+                .isTrue();
         assertThat(images.getCreatedHorizon(address)).isEqualTo(expected.createdHorizon());
     }
 

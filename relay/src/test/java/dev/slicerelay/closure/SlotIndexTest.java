@@ -2,7 +2,6 @@ package dev.slicerelay.closure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.IntPredicate;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.store.memory.PackedArray;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,7 +84,8 @@ class SlotIndexTest {
                         (member, address) -> scanned.add(address == store.getAddress(table, member) ? member : -1));
             }
             IntPredicate isMember = row -> store.getSets().containsOffice(store.getSet(table, row), slot);
-            IntPredicate isChanged = row -> changedAfter < 0 || store.getImages().getChangedHorizon(store.getAddress(table, row)) > changedAfter;
+            IntPredicate isChanged = row -> changedAfter < 0
+                    || store.getImages().getChangedHorizon(store.getAddress(table, row)) > changedAfter;
             scanned.removeIf((int row) -> row >= 0 && isMember.test(row) && !isChanged.test(row));
             int[] expected = IntStream.range(0, store.getRowLimit(table))
                     .filter(isMember.and(isChanged))
