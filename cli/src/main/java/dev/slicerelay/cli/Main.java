@@ -60,6 +60,7 @@ public final class Main {
                 PauseCommand.Pause.class,
                 PauseCommand.Resume.class,
                 ParkedCommand.class,
+                WritesCommand.class,
                 LedgerCommand.class,
                 ExplainCommand.class,
                 VerifyCommand.class,

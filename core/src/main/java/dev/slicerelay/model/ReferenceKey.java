@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * the type pairs for which byte equality would differ from PostgreSQL's.
  */
 public final class ReferenceKey {
+    private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+
     private final int[] childIndexes;
     private final int[] parentIndexes;
     private final Column[] childColumns;
@@ -143,6 +146,11 @@ public final class ReferenceKey {
                     row.getArray(),
                     offset,
                     PostgresText.getUnpaddedLength(row.getArray(), offset, row.getLength(index)));
+        } else if (source.kind() == ValueKind.TEXT
+                && target.kind() != ValueKind.TEXT
+                && !NUMBER.matcher(row.getString(index)).matches()) {
+            // A receipt has the text of an office id, whose type may have changed since.
+            writer.addNull();
         } else if (source.kind() != target.kind() || source.scale() != target.scale()) {
             addConvertedNumber(PostgresText.formatValue(source, row, index), target);
         } else if (source.kind() == ValueKind.NUMERIC) {

@@ -137,7 +137,9 @@ public final class CatalogRecorder {
                 compilations.active().bindings(),
                 pending == null ? null : pending.definition().id()));
         parameters.addAll(officeStep.parameters());
-        Sql.executeUpdate(snapshot, String.join(";\n", APPEND_STATE, officeStep.sql(), "COMMIT"), parameters.toArray());
+        List<String> statements = new ArrayList<>(List.of(APPEND_STATE, officeStep.sql()));
+        WriteNames.addStatement(compilations.active(), statements, parameters);
+        Sql.executeUpdate(snapshot, String.join(";\n", statements) + ";\nCOMMIT", parameters.toArray());
         snapshot.setAutoCommit(true);
         unreachedTableListener.accept(unreachedTables);
         triggers.normalizeTriggers();

@@ -7,6 +7,7 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesCompiler;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.rules.RulesRewriter;
+import dev.slicerelay.rules.WriteRules;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
@@ -50,6 +51,12 @@ public final class Installation {
         try (Connection connection = CaptureConnections.openSnapshotConnection(source)) {
             return readRules(connection).compileRules(connection).definition();
         }
+    }
+
+    /** Compiles what the rules of the last init permit offices to write, which never waits for their activation. */
+    public static WriteRules compileWriteRules(Connection snapshot) throws SQLException {
+        StoredRules rules = readRules(snapshot);
+        return RulesCompiler.compileWrites(snapshot, RulesFile.parse(rules.text()), rules.bindings());
     }
 
     public static boolean hasRules(Source source) throws SQLException {

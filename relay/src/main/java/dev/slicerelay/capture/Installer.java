@@ -50,7 +50,12 @@ public final class Installer {
                 OfficeTracking.tryTrackPresent(source);
             }
             // A restored dump of an older schema is migrated too, because accept-history needs format 6 or later.
+            boolean hadReceiptTable = SourceSchema.readVersion(connection) == SourceSchema.VERSION;
             SourceSchema.migrateSchema(connection, LOCK_RETRY_TIMEOUT);
+            if (rules.hasWrites() && !hadReceiptTable) {
+                compiled = selectRules(rules);
+                compilation = compiled.compilation();
+            }
             // The dry run of accept-history cannot compile bindings of version 1.
             if (Installation.hasNewOrigin(connection)
                     && Installation.findBindings(connection)

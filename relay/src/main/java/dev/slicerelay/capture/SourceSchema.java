@@ -31,6 +31,7 @@ final class SourceSchema {
             "create-trigger-change-functions.sql",
             "create-horizon-functions.sql",
             "create-copy-functions.sql",
+            "create-write-functions.sql",
             "create-control-functions.sql");
 
     private SourceSchema() {}

@@ -30,6 +30,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.protocol.RowSource;
+import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.rows.RowImages;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -226,6 +227,11 @@ public final class Ledger {
     /** The owner of the store closes it. */
     public KeyLog getKeyLog() {
         return keyLog;
+    }
+
+    /** Returns the store's present definition, which is a later one than that of {@link #getSchema} only after {@link #hasSuccessor}. */
+    public Definition getDefinition() {
+        return slices.getDefinition();
     }
 
     public Schema getSchema() {

@@ -9,9 +9,12 @@ import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
+import dev.slicerelay.delivery.WriteStreams;
 import dev.slicerelay.edge.control.CentralControl;
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.replica.ChangeFeed;
 import dev.slicerelay.replica.FeedThread;
@@ -22,6 +25,8 @@ import dev.slicerelay.security.RelayControl;
 import dev.slicerelay.source.EndpointWatcher;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.transport.RelayServer;
+import dev.slicerelay.writes.LedgerHistory;
+import dev.slicerelay.writes.WriteService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -29,6 +34,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,6 +123,7 @@ public final class RelayNode implements AutoCloseable {
         Path spillDirectory = options.dataDirectory().resolve(SPILL_DIRECTORY);
         RelayOperations operations =
                 new LocalOperations(source, replica, capacity, hub, edges, feed::requestRebuild, spillDirectory);
+        hub.setWriteHandler(createWriteHandler(source, replica, authenticator));
         RelayServer server = resources.addResource(RelayServer.start(
                 options.listen(),
                 authenticator,
@@ -136,6 +143,18 @@ public final class RelayNode implements AutoCloseable {
         publisher.start(operations);
         resources.addResource(publisher::beginShutdown);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);
+    }
+
+    private WriteStreams createWriteHandler(Source source, Replica replica, Authenticator authenticator) {
+        Supplier<@Nullable Ledger> ledgers = () -> {
+            Replica.LoadedStore store = replica.getLoadedStore();
+            return store == null ? null : store.ledger();
+        };
+        WriteService service = new WriteService(source, new LedgerHistory(ledgers), () -> {
+            Ledger ledger = ledgers.get();
+            return ledger != null && ReceiptTable.findTable(ledger.getSchema()).isPresent();
+        });
+        return new WriteStreams(authenticator::listWriteSigners, resources.addResource(service));
     }
 
     private static void openCheckpoint(Source source, Replica replica, ChangeFeed feed) {

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  *     under that name with a table's id, those that it has referenced in that table since init
  * @param officeId null in versions 1 and 2, and until the compilation has succeeded
  * @param columnApprovals by the id of each table with exclude_columns; null until the first init of version 5
+ * @param functionIds the object id that each function under {@code writes} had at init, by its name in the rules file
  */
 record Bindings(
         int version,
@@ -62,7 +63,8 @@ record Bindings(
         Map<Long, Double> maxRemovalPercents,
         Map<String, SortedSet<Integer>> officeColumnParents,
         @Nullable BoundOfficeId officeId,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, ColumnApproval> columnApprovals) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, ColumnApproval> columnApprovals,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> functionIds) {
 
     private static final int VERSION = 5;
 
@@ -74,6 +76,7 @@ record Bindings(
     Bindings {
         // Absent from version 2.
         officeColumnParents = Objects.requireNonNullElseGet(officeColumnParents, TreeMap::new);
+        functionIds = Objects.requireNonNullElseGet(functionIds, TreeMap::new);
     }
 
     static Bindings createEmpty(long catalogId, int moneyFractionDigits) {
@@ -93,6 +96,7 @@ record Bindings(
                 new TreeMap<>(),
                 new TreeMap<>(),
                 null,
+                new TreeMap<>(),
                 new TreeMap<>());
     }
 
@@ -133,7 +137,8 @@ record Bindings(
                 maxRemovalPercents,
                 officeColumnParents,
                 newOfficeId,
-                newVersion == VERSION ? Objects.requireNonNullElseGet(columnApprovals, TreeMap::new) : null);
+                newVersion == VERSION ? Objects.requireNonNullElseGet(columnApprovals, TreeMap::new) : null,
+                functionIds);
     }
 
     static Bindings parseJson(@Nullable String json) {

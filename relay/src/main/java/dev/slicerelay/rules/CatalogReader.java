@@ -96,14 +96,18 @@ final class CatalogReader {
                 Sql.getResource(CatalogReader.class, "read-relation-names.sql"),
                 row -> Map.entry(row.getLong(1), new QualifiedName(row.getString(2), row.getString(3))));
         long[] startIds = names.stream()
-                .filter(entry -> names.size() <= maxWholeCatalogRelations
+                .filter(entry -> (names.size() <= maxWholeCatalogRelations
+                                && !entry.getValue().equals(WriteBinder.RECEIPTS))
                         || scope.containsRelation(entry.getKey(), entry.getValue()))
                 .mapToLong(Map.Entry::getKey)
                 .toArray();
         return new Catalog(
                 CatalogIds.readCatalogId(connection),
                 new CatalogReader(connection, startIds).readTables(),
-                names.stream().map(Map.Entry::getValue).toList());
+                names.stream()
+                        .map(Map.Entry::getValue)
+                        .filter(name -> !name.equals(WriteBinder.RECEIPTS))
+                        .toList());
     }
 
     private Map<Long, SourceTable> readTables() throws SQLException {

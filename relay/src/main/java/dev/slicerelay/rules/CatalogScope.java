@@ -49,9 +49,16 @@ final class CatalogScope {
                                 .flatMap(entry ->
                                         Stream.concat(Stream.of(entry.table()), Stream.ofNullable(entry.parent()))),
                         file.getExclusions().stream().map(RulesFile.Exclusion::table),
+                        file.getWrites().stream()
+                                .flatMap(entry -> entry instanceof WriteEntry.TableEntry table
+                                        ? Stream.of(table.table())
+                                        : Stream.empty()),
                         file.getRemovalLimits().stream().map(RemovalLimit::getTable))
                 .flatMap(tableNames -> tableNames)
                 .forEach(name -> scope.names.add(name.text()));
+        if (file.hasWrites()) {
+            scope.names.add(WriteBinder.RECEIPTS.formatQualifiedName());
+        }
         return scope;
     }
 

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param tablesAwaitingInit the referenced tables that offices do not receive until init has reached them
  * @param columnsAwaitingInit the new columns of tables with exclude_columns, as {@code table.column}
  * @param excludedTableIds the tables that the rules file excludes
+ * @param writableNames the tables under {@code writes}, with the columns that operations may name
  */
 public record Compilation(
         Definition definition,
@@ -25,7 +26,8 @@ public record Compilation(
         List<String> vacantNames,
         List<String> tablesAwaitingInit,
         List<String> columnsAwaitingInit,
-        Set<Long> excludedTableIds) {
+        Set<Long> excludedTableIds,
+        List<DeliveredTable> writableNames) {
     /** Returns whether this compilation follows the same foreign keys as the one that gave {@code otherBindings}. */
     public boolean hasReferencesOf(String otherBindings) {
         return bindings.equals(otherBindings)

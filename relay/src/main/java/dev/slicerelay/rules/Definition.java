@@ -44,9 +44,9 @@ public record Definition(long id, Schema schema, int officesTable, boolean offic
 
     /** Returns the tables that exist at offices, which have the same indexes as in {@link #schema}. */
     public Schema getOfficeSchema() {
-        return officesTableReplicated
-                ? schema
-                : new Schema(schema.catalogId(), schema.tables().subList(0, officesTable), schema.foreignKeys());
+        List<Table> tables =
+                officesTableReplicated ? schema.tables() : schema.tables().subList(0, officesTable);
+        return new Schema(schema.catalogId(), WriteBinder.renameReceiptTable(tables), schema.foreignKeys());
     }
 
     /** Returns the distinct rules, in an order that does not depend on the rules file. */

@@ -42,6 +42,7 @@ final class NameResolver {
         this.followsBindings = followsBindings;
         for (SourceTable table : catalog.tables().values()) {
             Stream.of(table.getDisplayName(), table.getQualifiedName())
+                    .filter(_ -> !WriteBinder.isReceiptTable(table.namespace(), table.name()))
                     .distinct()
                     .forEach(name -> tablesByName
                             .computeIfAbsent(name, _ -> new ArrayList<>())

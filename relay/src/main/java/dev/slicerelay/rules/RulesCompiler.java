@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,8 @@ public final class RulesCompiler {
     private final SchemaBuilder builder;
     private final DeclaredReferences declared;
     private final WhereCompiler whereCompiler;
+    private final WriteBinder writes;
+    private final Map<Reference, ForeignKey.Where> wheres = new HashMap<>();
     private final Refusals refusals = new Refusals();
     /** The rules whose tables exist. */
     private final List<RuleEntry> entries = new ArrayList<>();
@@ -75,19 +78,19 @@ public final class RulesCompiler {
         whereCompiler =
                 new WhereCompiler(connection, resolver, new InstalledLabels(connection, previous, identities), current);
         Optional<SourceTable> offices = refusals.tryStep(() -> resolver.resolveTable(file.getOfficesTable()));
-        for (RuleEntry entry : file.getEntries()) {
-            refusals.runStep(() -> {
-                ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
-                entries.add(entry);
-            });
-        }
+        file.getEntries().forEach(entry -> refusals.runStep(() -> addEntry(entry)));
+        writes = new WriteBinder(file, resolver, identities.getCatalog(), refusals);
+        writes.findReceipts().ifPresent(table -> ruleLines.put(table.id(), 0));
         approvals = new ColumnApprovals(identities, previous, current, followsBindings);
         exclusions = new ExclusionResolver(resolver, identities, previous, approvals);
         excluded = exclusions.resolveExclusions(file.getExclusions(), refusals);
         ruleLines.forEach((id, line) -> refusals.runStep(
                 () -> excluded.requireTableIncluded(identities.getCatalog().getTable(id), line)));
         declared = new DeclaredReferences(resolver, identities, previous);
-        declared.resolveEntries(file.getReferences(), this::isApproved, refusals);
+        declared.resolveEntries(
+                file.getReferences(),
+                id -> isApproved(id) || writes.findTable(id).isPresent(),
+                refusals);
         followedKeys = new FollowedKeys(identities, declared, excluded, this::isApproved);
         approvals.requireMissingColumnsUnambiguous(excluded, resolver, refusals);
         approvals.withholdNewColumns(excluded);
@@ -118,6 +121,11 @@ public final class RulesCompiler {
         officeId = offices.flatMap(table -> findOfficeId(table, validator)).orElse(null);
     }
 
+    private void addEntry(RuleEntry entry) {
+        ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
+        entries.add(entry);
+    }
+
     private Optional<TableColumn> findOfficeId(SourceTable offices, TableValidator validator) {
         int line = file.getOfficesTable().line();
         return refusals.tryStep(() -> new TableColumn(offices, validator.getOfficeIdColumn(offices, line)));
@@ -126,6 +134,9 @@ public final class RulesCompiler {
     private Bindings createBindings(boolean followsBindings) throws SQLException {
         Bindings empty = Bindings.createEmpty(identities.getCatalog().id(), 0);
         if (followsBindings) {
+            if (identities.getCatalog().id() == previous.catalogId()) {
+                empty.functionIds().putAll(previous.functionIds());
+            }
             return empty.withVersionOf(previous)
                     .withCurrency(previous.moneyFractionDigits(), previous.currencyOrigin());
         }
@@ -167,7 +178,7 @@ public final class RulesCompiler {
                 compileRule(entry).ifPresent(rules::add);
             }
         }
-        Map<Reference, ForeignKey.Where> wheres = new HashMap<>();
+        writes.createReceiptRule(builder).ifPresent(rules::add);
         for (Reference key : declared.listDeclaredKeys()) {
             compileReferenceWhere(key).ifPresent(where -> wheres.put(key, where));
         }
@@ -186,16 +197,43 @@ public final class RulesCompiler {
                 region == null
                         ? null
                         : guard.checkRegionColumn(resolver.resolveColumn(file.getOfficesTable(), region)));
-        return createCompilation(builder.buildSchema(offices, officeId.column(), wheres), offices, boundId, rules);
+        Schema schema = builder.buildSchema(offices, officeId.column(), wheres);
+        Definition definition = createDefinition(writes.describeWritableTables(schema, builder, rules), offices, rules);
+        if (!resolver.followsBindings() && file.hasWrites()) {
+            var _ = compileWriteRules(definition);
+            refusals.requireNone();
+        }
+        return createCompilation(definition, boundId);
     }
 
-    private Compilation createCompilation(
-            Schema schema, SourceTable offices, Bindings.BoundOfficeId boundId, List<Rule> rules) {
+    /** As {@link #compile}, for what the rules permit offices to write. */
+    public static WriteRules compileWrites(Connection connection, RulesFile file, String bindings) throws SQLException {
+        RulesCompiler compiler = new RulesCompiler(connection, file, bindings, true, false);
+        return compiler.compileWriteRules(compiler.compileFile().definition());
+    }
+
+    private WriteRules compileWriteRules(Definition definition) throws SQLException {
+        Set<Integer> protectedColumnIds = new HashSet<>();
+        protectedColumnIds.add(requireNonNull(officeId).column().id());
+        file.listOfficeAttributeColumns()
+                .forEach(name -> protectedColumnIds.add(
+                        resolver.resolveColumn(file.getOfficesTable(), name).id()));
+        WriteRulesCompiler.Input input = new WriteRulesCompiler.Input(
+                definition, writes, identities, followedKeys.getCatalog(), excluded, wheres, protectedColumnIds);
+        return new WriteRulesCompiler(connection, input, refusals)
+                .compileRules(file.getWrites(), current.functionIds());
+    }
+
+    private Definition createDefinition(Schema schema, SourceTable offices, List<Rule> rules) {
         boolean replicated = builder.getTableIndex(offices) >= 0;
         int officesTable =
                 replicated ? builder.getTableIndex(offices) : schema.tables().size() - 1;
         signatures.add("offices " + officesTable + " " + replicated);
-        Definition definition = new Definition(computeId(schema), schema, officesTable, replicated, rules);
+        return new Definition(computeId(schema), schema, officesTable, replicated, rules);
+    }
+
+    private Compilation createCompilation(Definition definition, Bindings.BoundOfficeId boundId) {
+        Schema schema = definition.schema();
         definition
                 .getOfficeSchema()
                 .tables()
@@ -213,7 +251,8 @@ public final class RulesCompiler {
                         .toList(),
                 followedKeys.listTablesAwaitingInit(builder.getTableIds()),
                 approvals.listColumnsAwaitingInit(table -> builder.getTableIndex(table) >= 0),
-                excluded.getTableIds());
+                excluded.getTableIds(),
+                writes.listNames(excluded));
     }
 
     /** Nothing else would report the rename of a table that the rules name but do not reach, such as an excluded one. */

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 
@@ -28,6 +30,7 @@ public final class RulesFile {
     private final List<ReferenceEntry> references;
     private final List<Exclusion> exclusions;
     private final List<RemovalLimit> removalLimits;
+    private final List<WriteEntry> writes;
 
     RulesFile(
             String text,
@@ -37,7 +40,8 @@ public final class RulesFile {
             List<RuleEntry> entries,
             List<ReferenceEntry> references,
             List<Exclusion> exclusions,
-            List<RemovalLimit> removalLimits) {
+            List<RemovalLimit> removalLimits,
+            List<WriteEntry> writes) {
         this.text = text;
         this.officesTable = officesTable;
         this.identityColumn = identityColumn;
@@ -46,6 +50,7 @@ public final class RulesFile {
         this.references = references;
         this.exclusions = exclusions;
         this.removalLimits = removalLimits;
+        this.writes = writes;
     }
 
     /** Parses {@code text}, or throws a {@link ConfigurationException} with the line and the cause. */
@@ -77,7 +82,7 @@ public final class RulesFile {
         return text;
     }
 
-    /** Returns false if {@code other} has each entry of this file that selects rows, and no further one that withholds data. */
+    /** Returns false if {@code other} has each entry of this file that selects rows or permits writes, and no further one that withholds data. */
     public boolean maySendMoreThan(RulesFile other) {
         return !other.listSelections().containsAll(listSelections())
                 || !listRestrictions().containsAll(other.listRestrictions());
@@ -93,6 +98,7 @@ public final class RulesFile {
                 listTexts(entry.via),
                 Where.getSql(entry.where))));
         references.stream().filter(ReferenceEntry::follows).forEach(entry -> selections.add(entry.listFields()));
+        writes.forEach(entry -> selections.add(entry.listFields()));
         return selections;
     }
 
@@ -122,6 +128,11 @@ public final class RulesFile {
         return regionColumn;
     }
 
+    /** Returns the columns of the offices table that no office may write. */
+    List<Name> listOfficeAttributeColumns() {
+        return Stream.of(identityColumn, regionColumn).filter(Objects::nonNull).toList();
+    }
+
     List<RuleEntry> getEntries() {
         return entries;
     }
@@ -136,6 +147,14 @@ public final class RulesFile {
 
     List<RemovalLimit> getRemovalLimits() {
         return removalLimits;
+    }
+
+    List<WriteEntry> getWrites() {
+        return writes;
+    }
+
+    public boolean hasWrites() {
+        return !writes.isEmpty();
     }
 
     enum SelectorKind {

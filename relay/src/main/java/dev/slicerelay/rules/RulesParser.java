@@ -49,7 +49,8 @@ final class RulesParser {
     }
 
     private RulesFile readFile(String text, Node root) {
-        Map<String, Node> fields = readFields(root, "the file", List.of("offices", "rules", "references", "tables"));
+        Map<String, Node> fields =
+                readFields(root, "the file", List.of("offices", "rules", "references", "tables", "writes"));
         Node officesNode = requireField(root, fields, "offices");
         Map<String, Node> officeFields = officesNode instanceof MappingNode
                 ? readFields(officesNode, "\"offices\"", OFFICES_KEYS)
@@ -65,6 +66,7 @@ final class RulesParser {
         }
         List<RuleEntry> entries = readList(rules, "rules", this::readEntry);
         List<ReferenceEntry> references = readList(fields.get("references"), "references", this::readReference);
+        List<WriteEntry> writes = readList(fields.get("writes"), "writes", WriteEntry::readEntry);
         Node tables = fields.get("tables");
         List<Exclusion> exclusions = new ArrayList<>();
         List<RemovalLimit> limits = new ArrayList<>();
@@ -73,7 +75,8 @@ final class RulesParser {
                     .forEach((table, node) -> refusals.runStep(() -> readTableEntry(table, node, exclusions, limits)));
         }
         refusals.requireNone();
-        return new RulesFile(text, offices, identityColumn, regionColumn, entries, references, exclusions, limits);
+        return new RulesFile(
+                text, offices, identityColumn, regionColumn, entries, references, exclusions, limits, writes);
     }
 
     private <T> List<T> readList(@Nullable Node node, String key, Function<Node, T> readElement) {
@@ -144,7 +147,7 @@ final class RulesParser {
                 where);
     }
 
-    private static List<Name> readColumns(Node node, String key) {
+    static List<Name> readColumns(Node node, String key) {
         List<Name> names = readNames(node, key);
         if (names.isEmpty()) {
             throw new RulesException(getLine(node), "\"" + key + "\" needs at least one column");
@@ -152,7 +155,7 @@ final class RulesParser {
         return names;
     }
 
-    private static boolean readBoolean(Node node, String key) {
+    static boolean readBoolean(Node node, String key) {
         String text = readName(node, key).text();
         if (!text.matches("(?i)true|false")) {
             throw new RulesException(getLine(node), "\"" + key + "\" must be true or false, found \"" + text + "\"");
@@ -199,7 +202,7 @@ final class RulesParser {
         }
     }
 
-    private static Map<String, Node> readFields(Node node, String description, List<String> validKeys) {
+    static Map<String, Node> readFields(Node node, String description, List<String> validKeys) {
         Map<String, Node> fields = new HashMap<>();
         readMapping(node, description).forEach((key, value) -> {
             if (!validKeys.contains(key.text())) {
@@ -234,7 +237,7 @@ final class RulesParser {
         return entries;
     }
 
-    private static Node requireField(Node owner, Map<String, Node> fields, String key) {
+    static Node requireField(Node owner, Map<String, Node> fields, String key) {
         Node value = fields.get(key);
         if (value == null) {
             throw new RulesException(getLine(owner), "the key \"" + key + "\" is missing");
@@ -247,7 +250,7 @@ final class RulesParser {
         return elements.stream().map(element -> readName(element, key)).toList();
     }
 
-    private static Name readName(Node node, String key) {
+    static Name readName(Node node, String key) {
         String text = readScalar(node, key);
         if (text.length() > MAX_NAME_LENGTH) {
             throw new RulesException(
@@ -265,7 +268,7 @@ final class RulesParser {
         return scalar.getValue();
     }
 
-    private static int getLine(Node node) {
+    static int getLine(Node node) {
         return YamlDocument.getLine(node.getStartMark().orElseThrow());
     }
 }

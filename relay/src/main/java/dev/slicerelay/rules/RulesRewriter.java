@@ -75,6 +75,12 @@ public final class RulesRewriter {
                 rewriteWhere(table, where);
             }
         }
+        for (Node entry : listValues(root, "writes")) {
+            for (ScalarNode table : listScalars(entry, "table")) {
+                rewriteTable(table);
+                rewriteColumns(toName(table), listScalars(entry, "update", "add", "office_column"));
+            }
+        }
         for (Node tables : listValues(root, "tables")) {
             for (NodeTuple entry : listFields(tables)) {
                 ScalarNode table = (ScalarNode) entry.getKeyNode();

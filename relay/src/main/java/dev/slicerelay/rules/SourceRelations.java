@@ -112,15 +112,27 @@ final class SourceRelations {
 
     /** Returns a foreign key's equality, which unlike a plain {@code =} uses the parent's type and tolerates two collations. */
     static String formatEquality(String childAlias, SourceColumn child, String parentAlias, SourceColumn parent) {
-        String typeName = parent.type().name();
-        // The search path hides the operator of citext, which is in the schema of that type.
-        String operator = parent.type().caseFolding() == null
-                ? " = "
-                : " OPERATOR(" + typeName.replaceFirst("citext$", "=") + ") ";
-        return parentAlias + "." + quoteIdentifier(parent.name()) + operator + childAlias + "."
-                + quoteIdentifier(child.name())
-                + (parent.type().isComparableText() ? "::" + typeName : "")
+        return formatComparison(
+                childAlias + "." + quoteIdentifier(child.name()),
+                child,
+                parentAlias + "." + quoteIdentifier(parent.name()),
+                parent);
+    }
+
+    /** As {@link #formatEquality}, for two expressions with the types of {@code child} and {@code parent}. */
+    static String formatComparison(String childValue, SourceColumn child, String parentValue, SourceColumn parent) {
+        if (child.type().isString() && !parent.type().isComparableText()) {
+            // A receipt has the text of any office id.
+            return parentValue + "::text = " + childValue;
+        }
+        return parentValue + " " + formatEqualityOperator(parent.type()) + " " + childValue
+                + (parent.type().isComparableText() ? "::" + parent.type().name() : "")
                 + (child.collation().equals(parent.collation()) ? "" : " COLLATE \"default\"");
+    }
+
+    static String formatEqualityOperator(SourceType type) {
+        // The search path hides the operator of citext, which is in the schema of that type.
+        return type.caseFolding() == null ? "=" : "OPERATOR(" + type.name().replaceFirst("citext$", "=") + ")";
     }
 
     SourceColumn getColumn(int tableIndex, int column) {

@@ -123,6 +123,11 @@ record SourceTable(
         return indexes.stream().anyMatch(index -> index.unique() && columnIds.containsAll(index.columnIds()));
     }
 
+    boolean isInUniqueKey(int columnId) {
+        return indexes.stream()
+                .anyMatch(index -> index.unique() && index.columnIds().contains(columnId));
+    }
+
     Optional<SourceColumn> findColumn(int columnId) {
         return columns.stream().filter(column -> column.id() == columnId).findFirst();
     }

@@ -31,5 +31,5 @@ SELECT tree.id, tree.root_id, n.nspname, c.relname,
 FROM tree
 JOIN pg_class c ON c.oid = tree.id
 JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE n.nspname NOT IN ('information_schema', 'slicerelay') AND n.nspname !~ '^pg_'
+WHERE n.nspname <> 'information_schema' AND n.nspname !~ '^pg_' AND (n.nspname <> 'slicerelay' OR c.relname = 'receipt')
 ORDER BY n.nspname, c.relname

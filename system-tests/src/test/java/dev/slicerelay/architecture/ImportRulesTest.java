@@ -30,6 +30,7 @@ class ImportRulesTest {
                 "closure",
                 "ledger",
                 "delivery",
+                "writes",
                 "security",
                 "transport",
                 "admin",

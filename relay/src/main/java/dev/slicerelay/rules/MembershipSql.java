@@ -1,0 +1,237 @@
+package dev.slicerelay.rules;
+
+import static dev.slicerelay.io.Statements.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Writes SQL conditions that test whether one row is selected for an office, or is in its slice. The office id is the text parameter
+ * {@code $1}.
+ *
+ * <p>A condition follows the rules backwards from the row, as nested {@code EXISTS}, and through a recursive query where they form a
+ * cycle. It must stand in a query whose only relation is the row's, because predicates have unqualified column names. A test of
+ * selection locks the rows that it reads {@code FOR SHARE}, so a concurrent reassignment either precedes it or waits for the commit.
+ */
+final class MembershipSql {
+    /** Nesting repeats a subquery for each path. Above this many, one recursive query has each step once. */
+    private static final int MAX_NESTED_STEP_COUNT = 64;
+
+    private final Definition definition;
+    private final Schema schema;
+    private final Catalog catalog;
+    private final SelectionAnalysis analysis;
+    private int aliasCount;
+
+    /** The claim that a row of {@code table} is selected, or that it is in the slice. */
+    private record Goal(int table, boolean isSelection) {}
+
+    /** A way to reach a goal: the row passes {@code filter}, and {@code key} links it to a row that reaches {@code next}. */
+    private record Step(String filter, ForeignKey key, boolean toParent, Goal next) {}
+
+    MembershipSql(Definition definition, Catalog catalog) {
+        this.definition = definition;
+        this.catalog = catalog;
+        schema = definition.schema();
+        analysis = new SelectionAnalysis(definition);
+    }
+
+    String formatSelected(int table, String alias) {
+        return new Formatter(new Goal(table, true)).formatRoot(alias);
+    }
+
+    String formatInSlice(int table, String alias) {
+        return new Formatter(new Goal(table, false)).formatRoot(alias);
+    }
+
+    /** Returns the office id in the type of the offices table's key. */
+    String formatOfficeId() {
+        return "$1::" + getOfficeIdColumn().type().name();
+    }
+
+    SourceColumn getOfficeIdColumn() {
+        return getColumn(
+                definition.officesTable(),
+                definition.getOfficesTable().keyColumns().getFirst());
+    }
+
+    String formatOfficeTest(String alias, SourceColumn column) {
+        return SourceRelations.formatComparison(
+                alias + "." + quoteIdentifier(column.name()), column, formatOfficeId(), getOfficeIdColumn());
+    }
+
+    String createAlias() {
+        return "row_" + ++aliasCount;
+    }
+
+    static String formatTable(SourceTable table) {
+        return (table.inherited() ? "ONLY " : "") + table.getSqlName();
+    }
+
+    String formatJoin(ForeignKey key, String childAlias, String parentAlias) {
+        return IntStream.range(0, key.childColumns().size())
+                .mapToObj(index -> SourceRelations.formatEquality(
+                        childAlias,
+                        getColumn(key.childTable(), key.childColumns().get(index)),
+                        parentAlias,
+                        getColumn(key.parentTable(), key.parentColumns().get(index))))
+                .collect(Collectors.joining(" AND "));
+    }
+
+    private String formatTable(int table) {
+        return formatTable(catalog.getTable(schema.getTable(table).id()));
+    }
+
+    private SourceColumn getColumn(int table, int column) {
+        return catalog.getTable(schema.getTable(table).id())
+                .getColumn(schema.getTable(table).columns().get(column).id());
+    }
+
+    private static String formatFilter(Rule rule) {
+        return rule.filter() == null
+                ? "true"
+                : "(" + PredicateTokens.replaceClock(rule.filter().sql(), "now()") + ")";
+    }
+
+    private Stream<Rule> listRules(int table) {
+        return definition.rules().stream().filter(rule -> rule.table() == table);
+    }
+
+    /** Returns the conditions under which a row of {@code table} is selected by its own values. */
+    private Stream<String> listDirectTests(int table, String alias) {
+        return listRules(table).flatMap(rule -> switch (rule.selector()) {
+            case Rule.AllOffices() -> Stream.of(formatFilter(rule));
+            case Rule.OfficeColumn(int column) ->
+                Stream.of(formatFilter(rule) + " AND " + formatOfficeTest(alias, getColumn(table, column)));
+            case Rule.ChildOf _, Rule.ParentOf _ -> Stream.empty();
+        });
+    }
+
+    private List<Step> listSteps(Goal goal) {
+        List<Step> steps = new ArrayList<>();
+        listRules(goal.table).forEach(rule -> {
+            if (rule.selector() instanceof Rule.ChildOf(int index)) {
+                ForeignKey key = schema.foreignKeys().get(index);
+                steps.add(new Step(formatFilter(rule), key, true, new Goal(key.parentTable(), true)));
+            } else if (rule.selector() instanceof Rule.ParentOf(int index)) {
+                ForeignKey key = schema.foreignKeys().get(index);
+                steps.add(new Step(formatFilter(rule), key, false, new Goal(key.childTable(), true)));
+            }
+        });
+        if (!goal.isSelection) {
+            analysis.listAddingReferences(goal.table).stream()
+                    .map(key -> new Step("true", key, false, new Goal(key.childTable(), false)))
+                    .forEach(steps::add);
+        }
+        return steps;
+    }
+
+    /** Formats the condition for one goal. */
+    private final class Formatter {
+        private final Goal root;
+        private final String lockClause;
+
+        /** The goals that each recursive query covers, by each of them. */
+        private final Map<Goal, List<Goal>> cycles = new HashMap<>();
+
+        Formatter(Goal root) {
+            this.root = root;
+            lockClause = root.isSelection ? " FOR SHARE" : "";
+            List<List<Goal>> components = ComponentFinder.findComponents(
+                    List.of(root),
+                    goal -> listSteps(goal).stream().map(Step::next).toList());
+            Map<Goal, Integer> stepCounts = new HashMap<>();
+            for (List<Goal> component : components) {
+                List<Step> steps = component.stream()
+                        .flatMap(goal -> listSteps(goal).stream())
+                        .toList();
+                int stepCount = steps.stream()
+                        .mapToInt(step -> 1 + stepCounts.getOrDefault(step.next, 0))
+                        .sum();
+                component.forEach(goal -> stepCounts.put(goal, Math.min(stepCount, MAX_NESTED_STEP_COUNT + 1)));
+                if (steps.stream().anyMatch(step -> component.contains(step.next))) {
+                    component.forEach(goal -> cycles.put(goal, component));
+                }
+            }
+            if (requireNonNull(stepCounts.get(root)) > MAX_NESTED_STEP_COUNT) {
+                List<Goal> goals = components.stream().flatMap(List::stream).toList();
+                goals.forEach(goal -> cycles.put(goal, goals));
+            }
+        }
+
+        String formatRoot(String alias) {
+            return formatGoal(root, alias);
+        }
+
+        private String formatGoal(Goal goal, String alias) {
+            List<Goal> cycle = cycles.get(goal);
+            return cycle == null ? formatExits(goal, alias, List.of()) : formatRecursion(goal, alias, cycle);
+        }
+
+        /** Returns the condition that the row reaches {@code goal} without a step to one of {@code cycle}. */
+        private String formatExits(Goal goal, String alias, List<Goal> cycle) {
+            List<String> tests = Stream.concat(
+                            listDirectTests(goal.table, alias),
+                            listSteps(goal).stream()
+                                    .filter(step -> !cycle.contains(step.next))
+                                    .map(step -> formatNestedStep(step, alias)))
+                    .toList();
+            return tests.isEmpty() ? "false" : "(" + String.join(" OR ", tests) + ")";
+        }
+
+        private String formatNestedStep(Step step, String alias) {
+            String next = createAlias();
+            return formatOwnFilter(step) + " AND EXISTS (SELECT " + formatLinkedRows(step, alias, next) + " AND "
+                    + formatGoal(step.next, next) + lockClause + ")";
+        }
+
+        private static String formatOwnFilter(Step step) {
+            return step.filter + (step.toParent ? formatReferenceFilter(step.key) : "");
+        }
+
+        private static String formatReferenceFilter(ForeignKey key) {
+            return key.where() == null ? "" : " AND (" + key.where().sql() + ")";
+        }
+
+        private String formatLinkedRows(Step step, String alias, String next) {
+            return "FROM " + formatTable(step.next.table) + " " + next + " WHERE "
+                    + (step.toParent
+                            ? formatJoin(step.key, alias, next)
+                            : formatJoin(step.key, next, alias) + formatReferenceFilter(step.key));
+        }
+
+        /** Visits rows by their physical ids. A row that changes meanwhile is missed, so the caller repeats a failed test. */
+        private String formatRecursion(Goal start, String alias, List<Goal> cycle) {
+            String visited = createAlias();
+            List<String> steps = new ArrayList<>();
+            List<String> exits = new ArrayList<>();
+            for (Goal goal : cycle) {
+                String row = createAlias();
+                String rows = "FROM " + formatTable(goal.table) + " " + row + " WHERE " + visited + ".goal = "
+                        + cycle.indexOf(goal) + " AND " + row + ".tableoid = " + visited + ".relation AND " + row
+                        + ".ctid = " + visited + ".row_id AND ";
+                exits.add("EXISTS (SELECT " + rows + formatExits(goal, row, cycle) + lockClause + ")");
+                for (Step step : listSteps(goal)) {
+                    if (cycle.contains(step.next)) {
+                        String next = createAlias();
+                        steps.add("SELECT " + cycle.indexOf(step.next) + ", linked.* FROM (SELECT " + row + ".* " + rows
+                                + formatOwnFilter(step) + lockClause + ") " + row + ", LATERAL (SELECT tableoid, ctid "
+                                + formatLinkedRows(step, row, next) + " OFFSET 0) linked");
+                    }
+                }
+            }
+            return "EXISTS (WITH RECURSIVE " + visited + "(goal, relation, row_id) AS (SELECT " + cycle.indexOf(start)
+                    + ", " + alias + ".tableoid, " + alias + ".ctid UNION SELECT step.* FROM " + visited + ", LATERAL ("
+                    + String.join(" UNION ALL ", steps) + ") step) SELECT FROM " + visited + " WHERE "
+                    + String.join(" OR ", exits) + " OFFSET 0)";
+        }
+    }
+}

@@ -1,0 +1,236 @@
+package dev.slicerelay.rules;
+
+import static dev.slicerelay.io.Statements.quoteIdentifier;
+import static dev.slicerelay.rules.WriteRules.ROW_ALIAS;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.condition.BoundCondition;
+import dev.slicerelay.rules.SourceTable.Reference;
+import dev.slicerelay.rules.WriteRules.AdoptionCheck;
+import dev.slicerelay.rules.WriteRules.ColumnId;
+import dev.slicerelay.rules.WriteRules.WrittenReference;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The conditions that keep a written value from bringing a foreign row into the writer's slice. */
+final class ReferenceChecks {
+    private final WriteRulesCompiler.Input input;
+    private final MembershipSql membership;
+    private final Definition definition;
+    private final Schema officeSchema;
+
+    ReferenceChecks(WriteRulesCompiler.Input input, MembershipSql membership) {
+        this.input = input;
+        this.membership = membership;
+        definition = input.definition();
+        officeSchema = definition.getOfficeSchema();
+    }
+
+    /** Omits a reference from one of {@code officeColumnIds} to the office id, whose own test is stricter. */
+    List<WrittenReference> listReferences(SourceTable table, Set<Integer> officeColumnIds) {
+        return getReferences(table)
+                .filter(key -> !(key.parentId() == definition.getOfficesTable().id()
+                        && key.parentColumnIds()
+                                .equals(List.of(membership.getOfficeIdColumn().id()))
+                        && officeColumnIds.containsAll(key.childColumnIds())))
+                .map(key -> compileReference(table, key))
+                .toList();
+    }
+
+    private Stream<Reference> getReferences(SourceTable table) {
+        return input.catalog().getTable(table.id()).references().stream();
+    }
+
+    /** Returns {@link WriteRules.WritableTable#keyTextSql} for the row {@code alias}. */
+    @Nullable
+    String formatKeyText(SourceTable table, String alias) {
+        List<Integer> keyColumnIds = input.excluded().chooseKey(table);
+        boolean isNamed = input.binder().getTables().stream()
+                .flatMap(bound -> getReferences(bound.table))
+                .anyMatch(key -> key.parentId() == table.id());
+        return isNamed
+                        && !keyColumnIds.isEmpty()
+                        && input.binder().findTable(table.id()).isPresent()
+                ? keyColumnIds.stream()
+                        .map(columnId -> formatColumn(alias, table, columnId))
+                        // The ids keep the records of an earlier key from matching.
+                        .collect(Collectors.joining(", ", "ROW(" + keyColumnIds.hashCode() + ", ", ")::text"))
+                : null;
+    }
+
+    private WrittenReference compileReference(SourceTable table, Reference key) {
+        SourceTable parent = input.catalog().getTable(key.parentId());
+        int parentIndex = WriteBinder.findTableIndex(officeSchema, parent.id());
+        boolean needsSelection = isUsedByRule(key);
+        String alias = membership.createAlias();
+        List<String> parentTests = new ArrayList<>();
+        String keyText = formatKeyText(parent, alias);
+        if (keyText != null) {
+            parentTests.add("EXISTS (SELECT FROM slicerelay.inserted_row own WHERE own.table_id = " + parent.id()
+                    + " AND own.row_key = " + keyText + " COLLATE \"C\" AND own.office_id = $1)");
+        }
+        if (parentIndex >= 0) {
+            parentTests.add(
+                    needsSelection
+                            ? membership.formatSelected(parentIndex, alias)
+                            : membership.formatInSlice(parentIndex, alias));
+        }
+        List<String> tests = new ArrayList<>();
+        key.childColumnIds().forEach(columnId -> tests.add(formatColumn(ROW_ALIAS, table, columnId) + " IS NULL"));
+        Set<Integer> columnIds = new HashSet<>(key.childColumnIds());
+        ForeignKey.Where where = input.wheres().get(key);
+        if (where != null) {
+            tests.add("(" + where.sql() + ") IS NOT TRUE");
+            List<Column> columns =
+                    table.columns().stream().map(SourceColumn::replicated).toList();
+            new BoundCondition(where.condition(), columns)
+                    .listInputColumns()
+                    .forEach(index -> columnIds.add(columns.get(index).id()));
+        }
+        if (parent.id() == table.id()) {
+            tests.add(formatJoin(key, ROW_ALIAS, ROW_ALIAS));
+        }
+        if (!parentTests.isEmpty()) {
+            tests.add("EXISTS (SELECT FROM " + MembershipSql.formatTable(parent) + " " + alias + " WHERE "
+                    + formatJoin(key, ROW_ALIAS, alias) + " AND (" + String.join(" OR ", parentTests) + ")"
+                    + (needsSelection ? " FOR SHARE" : "") + ")");
+        }
+        return new WrittenReference(
+                String.join(", ", table.getColumnNames(key.childColumnIds())),
+                key.childColumnIds(),
+                addGeneratingColumns(table, columnIds),
+                parent.id(),
+                parent.getDisplayName(),
+                key.parentColumnIds().stream()
+                        .map(columnId -> parent.getColumn(columnId).replicated())
+                        .toList(),
+                input.excluded().chooseKey(parent),
+                needsSelection,
+                "(" + String.join(" OR ", tests) + ")",
+                formatKeyQuery(parent, key.parentColumnIds()));
+    }
+
+    private String formatKeyQuery(SourceTable parent, List<Integer> columnIds) {
+        return input.excluded().chooseKey(parent).stream()
+                        .map(columnId -> "format('%s', " + formatColumn(ROW_ALIAS, parent, columnId) + ")")
+                        .collect(Collectors.joining(", ", "SELECT ARRAY[", "]::text[] FROM "))
+                + MembershipSql.formatTable(parent) + " " + ROW_ALIAS
+                + columnIds.stream()
+                        .map(columnId -> {
+                            SourceType type = parent.getColumn(columnId).type();
+                            return formatColumn(ROW_ALIAS, parent, columnId) + "::" + type.name() + " "
+                                    + SourceRelations.formatEqualityOperator(type) + " ?::text::" + type.name();
+                        })
+                        .collect(Collectors.joining(" AND ", " WHERE ", ""));
+    }
+
+    /** Returns {@link WriteRules.WritableColumn#origins}. */
+    List<ColumnId> listOrigins(SourceTable table, int columnId) {
+        Set<ColumnId> origins = new LinkedHashSet<>();
+        collectOrigins(new ColumnId(table.id(), columnId), new HashSet<>(), origins);
+        return List.copyOf(origins);
+    }
+
+    private void collectOrigins(ColumnId column, Set<ColumnId> visited, Set<ColumnId> origins) {
+        SourceTable table = input.catalog().tables().get(column.tableId());
+        if (table == null || !visited.add(column)) {
+            return;
+        }
+        List<ColumnId> parents = table.references().stream()
+                .filter(key -> key.childColumnIds().contains(column.columnId()))
+                .map(key -> new ColumnId(
+                        key.parentId(),
+                        key.parentColumnIds().get(key.childColumnIds().indexOf(column.columnId()))))
+                .filter(parent -> !parent.equals(column))
+                .toList();
+        if (parents.isEmpty() && table.isInUniqueKey(column.columnId())) {
+            origins.add(column);
+        }
+        parents.forEach(parent -> collectOrigins(parent, visited, origins));
+    }
+
+    /** Returns {@code columnIds} and the columns from which they are generated. */
+    static Set<Integer> addGeneratingColumns(SourceTable table, Set<Integer> columnIds) {
+        return table.columns().stream()
+                .filter(column -> columnIds.contains(column.id())
+                        || table.listGeneratedColumns(column).stream()
+                                .anyMatch(generated -> columnIds.contains(generated.id())))
+                .map(SourceColumn::id)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isUsedByRule(Reference reference) {
+        return definition.rules().stream().anyMatch(rule -> switch (rule.selector()) {
+            case Rule.ChildOf(int index) ->
+                hasSameEnds(officeSchema.foreignKeys().get(index), reference);
+            case Rule.ParentOf(int index) ->
+                hasSameEnds(officeSchema.foreignKeys().get(index), reference);
+            case Rule.AllOffices _, Rule.OfficeColumn _ -> false;
+        });
+    }
+
+    private boolean hasSameEnds(ForeignKey key, Reference reference) {
+        Table child = officeSchema.getTable(key.childTable());
+        Table parent = officeSchema.getTable(key.parentTable());
+        return child.id() == reference.childId()
+                && parent.id() == reference.parentId()
+                && getColumnIds(child, key.childColumns()).equals(reference.childColumnIds())
+                && getColumnIds(parent, key.parentColumns()).equals(reference.parentColumnIds());
+    }
+
+    private static List<Integer> getColumnIds(Table table, List<Integer> columns) {
+        return table.getColumns(columns).stream().map(Column::id).toList();
+    }
+
+    /** A declared reference can lack its parent, and a {@code child_of} rule selects the child when one appears. */
+    List<AdoptionCheck> listAdoptionChecks(SourceTable table) {
+        List<AdoptionCheck> checks = new ArrayList<>();
+        for (int index = 0; index < officeSchema.foreignKeys().size(); index++) {
+            ForeignKey key = officeSchema.foreignKeys().get(index);
+            Table parent = officeSchema.getTable(key.parentTable());
+            Rule.Selector selector = new Rule.ChildOf(index);
+            if (!key.enforced()
+                    && parent.id() == table.id()
+                    && definition.rules().stream()
+                            .anyMatch(rule -> rule.selector().equals(selector))) {
+                String alias = membership.createAlias();
+                SourceTable child = input.catalog()
+                        .getTable(officeSchema.getTable(key.childTable()).id());
+                checks.add(new AdoptionCheck(
+                        addGeneratingColumns(table, Set.copyOf(getColumnIds(parent, key.parentColumns()))),
+                        "NOT EXISTS (SELECT FROM " + MembershipSql.formatTable(child) + " " + alias + " WHERE "
+                                + membership.formatJoin(key, alias, ROW_ALIAS)
+                                + (key.where() == null
+                                        ? ""
+                                        : " AND (" + key.where().sql() + ")") + " AND "
+                                + membership.formatSelected(key.childTable(), alias) + " IS NOT TRUE)"));
+            }
+        }
+        return checks;
+    }
+
+    private String formatJoin(Reference key, String childAlias, String parentAlias) {
+        SourceTable child = input.catalog().getTable(key.childId());
+        return IntStream.range(0, key.childColumnIds().size())
+                .mapToObj(index -> SourceRelations.formatEquality(
+                        childAlias,
+                        child.getColumn(key.childColumnIds().get(index)),
+                        parentAlias,
+                        input.catalog().getParentColumn(key, index)))
+                .collect(Collectors.joining(" AND "));
+    }
+
+    private static String formatColumn(String alias, SourceTable table, int columnId) {
+        return alias + "." + quoteIdentifier(table.getColumn(columnId).name());
+    }
+}

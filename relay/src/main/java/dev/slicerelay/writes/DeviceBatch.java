@@ -1,0 +1,65 @@
+package dev.slicerelay.writes;
+
+import dev.slicerelay.model.OfficeWrite;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One device's share of a transaction: the writes that it offers, and how far the transaction got with them. */
+final class DeviceBatch {
+    final Device device;
+    final List<Attempt> attempts = new ArrayList<>();
+
+    /** The ledger knows nothing about this device's office before this horizon. */
+    final long firstHorizon;
+
+    /** Whether the ledger is searched for the references of the first write. */
+    boolean searchesLedger;
+
+    /** Whether a transient failure rejects the first write, unless it has waited for a lock. */
+    boolean isLastAttempt;
+
+    /** Whether a statement timeout rejects the first write. */
+    boolean mayTimeOut;
+
+    /** The device's previous write, if this relay has decided that. A restored source may lack it. */
+    @Nullable
+    Decision previous;
+
+    int decidedCount;
+    Obstacle obstacle = Obstacle.NONE;
+
+    /** A write that was decided in {@code epoch}. */
+    record Decision(UUID key, long epoch) {}
+
+    /** Why the next write of a device stays undecided. */
+    enum Obstacle {
+        /** It has not been attempted. */
+        NONE,
+        /** Another relay is deciding the device's writes. */
+        BUSY,
+        LOCKED,
+        SLOW,
+        /** Another transient error. */
+        FAILED,
+        /** A check has failed that the ledger may overrule. */
+        UNPROVEN,
+        /** The source may have lost the device's earlier writes, which the office must send first. */
+        NEW_HISTORY
+    }
+
+    DeviceBatch(Device device, List<OfficeWrite> writes, long firstHorizon) {
+        this.device = device;
+        this.firstHorizon = firstHorizon;
+        writes.forEach(write -> attempts.add(new Attempt(device, write, null)));
+    }
+
+    static DeviceBatch createRetry(RejectedWrite rejected) {
+        DeviceBatch batch = new DeviceBatch(rejected.getDevice(), List.of(), 0);
+        batch.attempts.add(new Attempt(rejected.getDevice(), rejected.write(), rejected));
+        batch.isLastAttempt = true;
+        batch.mayTimeOut = true;
+        return batch;
+    }
+}

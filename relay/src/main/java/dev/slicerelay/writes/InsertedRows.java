@@ -1,0 +1,45 @@
+package dev.slicerelay.writes;
+
+import dev.slicerelay.rules.WriteRules.WrittenReference;
+import dev.slicerelay.writes.WritePlan.ResultField;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The rows that one write has inserted so far. A reference to one of them needs no test at the source. */
+final class InsertedRows {
+    /** Bounds the search. The source tests a reference to an earlier row. */
+    private static final int MAX_SEARCHED_ROW_COUNT = 16;
+
+    private final Map<Long, List<Row>> rowsByTable = new HashMap<>();
+
+    private record Row(int operation, Map<Integer, Argument> values, List<ResultField> fields) {
+        boolean hasValue(int columnId, Argument argument) {
+            if (argument instanceof Argument.Output(int index, int outputIndex) && index == operation) {
+                return fields.get(outputIndex).columnId() == columnId;
+            }
+            return argument.equals(values.get(columnId))
+                    && !(argument instanceof Argument.Text(String text) && text != null && text.endsWith(" "));
+        }
+    }
+
+    /** {@code fields} may still grow. */
+    void addRow(int operation, long tableId, Map<Integer, Argument> values, List<ResultField> fields) {
+        rowsByTable.computeIfAbsent(tableId, _ -> new ArrayList<>()).add(new Row(operation, values, fields));
+    }
+
+    /** Forgets all rows, because an operation may have removed their keys. */
+    void clear() {
+        rowsByTable.clear();
+    }
+
+    boolean containsParent(WrittenReference reference, List<Argument> arguments) {
+        return rowsByTable.getOrDefault(reference.parentId(), List.of()).reversed().stream()
+                .limit(MAX_SEARCHED_ROW_COUNT)
+                .anyMatch(row -> IntStream.range(0, arguments.size())
+                        .allMatch(index -> row.hasValue(
+                                reference.parentColumns().get(index).id(), arguments.get(index))));
+    }
+}

@@ -1,0 +1,41 @@
+package dev.slicerelay.writes;
+
+import dev.slicerelay.model.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a relay knows of the rows that offices have held. Thread-safe. */
+public interface SliceHistory {
+    /** For a caller that has no ledger. */
+    SliceHistory EMPTY = (_, _) -> Answer.UNKNOWN;
+
+    enum Answer {
+        YES,
+        NO,
+        UNKNOWN
+    }
+
+    /**
+     * Asks whether a row was in an office's slice, or was selected for it.
+     *
+     * @param position is in the source's history
+     * @param key the text of each column by its id. Unless those are the table's key, the answer is unknown.
+     */
+    record Question(
+            String officeId, Position position, long tableId, Map<Integer, String> key, boolean needsSelection) {
+        static Map<Integer, String> createKey(List<Integer> columnIds, List<String> values) {
+            Map<Integer, String> key = new HashMap<>();
+            for (int index = 0; index < columnIds.size(); index++) {
+                key.put(columnIds.get(index), values.get(index));
+            }
+            return key;
+        }
+    }
+
+    /**
+     * Answers yes only if the row qualified at the position, or at a later one that the office could have had instead. Without
+     * {@code maySearch}, it takes microseconds and never answers no.
+     */
+    Answer findAnswer(Question question, boolean maySearch);
+}

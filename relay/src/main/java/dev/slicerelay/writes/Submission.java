@@ -1,0 +1,113 @@
+package dev.slicerelay.writes;
+
+import dev.slicerelay.io.Backoff;
+import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.writes.DeviceBatch.Decision;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The undecided writes of one call, and what has kept the first from being decided. The worker that has taken it owns it. */
+final class Submission {
+    /** A write is rejected after this many transient errors, which takes about half a minute. */
+    private static final int MAX_FAILURE_COUNT = 12;
+
+    private static final int INITIAL_BACKOFF_MILLIS = 20;
+    private static final int MAX_LOCK_BACKOFF_MILLIS = 1000;
+    private static final int MAX_FAILURE_BACKOFF_MILLIS = 5000;
+
+    final Device device;
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+
+    private final long firstHorizon;
+    private List<OfficeWrite> writes;
+    private Lane lane;
+    private @Nullable Decision previous;
+    private boolean searchesLedger;
+    private int waitCount;
+    private int failureCount;
+
+    Submission(Device device, List<OfficeWrite> writes, long firstHorizon, Lane lane, @Nullable Decision previous) {
+        this.device = device;
+        this.writes = writes;
+        this.firstHorizon = firstHorizon;
+        this.lane = lane;
+        this.previous = previous;
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    /** Returns the last decision, once there is one. */
+    Decision getDecision() {
+        return Objects.requireNonNull(previous);
+    }
+
+    List<OfficeWrite> getWrites() {
+        return writes;
+    }
+
+    DeviceBatch createBatch(int writeCount) {
+        DeviceBatch batch = new DeviceBatch(device, writes.subList(0, writeCount), firstHorizon);
+        batch.previous = previous;
+        batch.searchesLedger = searchesLedger;
+        batch.isLastAttempt = failureCount >= MAX_FAILURE_COUNT;
+        batch.mayTimeOut = lane == Lane.SLOW;
+        return batch;
+    }
+
+    /** Takes in a committed transaction, and returns the delay before the next. {@code wasFast} lets the device share one again. */
+    Duration recordCommit(DeviceBatch batch, long epoch, boolean wasFast) {
+        if (batch.decidedCount > 0) {
+            writes = writes.subList(batch.decidedCount, writes.size());
+            previous = new Decision(batch.attempts.get(batch.decidedCount - 1).key, epoch);
+            searchesLedger = false;
+            waitCount = 0;
+            failureCount = 0;
+            lane = wasFast ? Lane.SHARED : lane;
+        }
+        switch (batch.obstacle) {
+            case NONE, NEW_HISTORY -> {}
+            case BUSY -> {
+                return computeBackoff(waitCount++, MAX_LOCK_BACKOFF_MILLIS);
+            }
+            case LOCKED -> {
+                leaveSharedLane();
+                return waitCount++ == 0 ? Duration.ZERO : computeBackoff(waitCount, MAX_LOCK_BACKOFF_MILLIS);
+            }
+            case SLOW -> lane = Lane.SLOW;
+            case FAILED -> {
+                return recordFailure();
+            }
+            case UNPROVEN -> {
+                // A search of the ledger can take as long as a catch-up.
+                searchesLedger = true;
+                leaveSharedLane();
+            }
+        }
+        return Duration.ZERO;
+    }
+
+    /** Takes in an error of the write or of its whole transaction, and returns the delay before the next attempt. */
+    Duration recordFailure() {
+        leaveSharedLane();
+        return computeBackoff(failureCount++, MAX_FAILURE_BACKOFF_MILLIS);
+    }
+
+    int getFailureCount() {
+        return failureCount;
+    }
+
+    private void leaveSharedLane() {
+        lane = lane == Lane.SHARED ? Lane.CONTENDED : lane;
+    }
+
+    private static Duration computeBackoff(int count, int maxMillis) {
+        return Duration.ofMillis(
+                Backoff.computeJitteredDelay(INITIAL_BACKOFF_MILLIS, maxMillis, count, ThreadLocalRandom.current()));
+    }
+}

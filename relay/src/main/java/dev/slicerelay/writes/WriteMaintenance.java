@@ -1,0 +1,128 @@
+package dev.slicerelay.writes;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.source.StatementPipeline;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Deletes settled receipts and expired decisions, and stores the watermarks of {@link LostKeys}. Every relay does so. */
+final class WriteMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteMaintenance.class);
+    private static final Duration PERIOD = Duration.ofMillis(500);
+    private static final int PERIODS_PER_SETTLEMENT = 10;
+    private static final int PERIODS_PER_EXPIRY = 120;
+
+    /** A copy or a recent backup of an office's file finds its receipts with its next delivery, before it sends the writes again. */
+    static final int KEPT_RECEIPT_COUNT = 64;
+
+    private static final int EXPIRY_ROW_COUNT = 10_000;
+
+    /** Covers a step of the source's clock between a write's position and its decision. */
+    private static final Duration EXPIRY_MARGIN = Duration.ofDays(1);
+
+    private final Source source;
+    private final SourceRules.Cache cache;
+    private final BooleanSupplier hasReceipts;
+
+    /** The number that each device has reported last. */
+    private final Map<Device, Long> reportedNumbers = new ConcurrentHashMap<>();
+
+    private final Map<Device, Long> dueNumbers = new ConcurrentHashMap<>();
+    private boolean hasExpiredRows;
+
+    WriteMaintenance(Source source, SourceRules.Cache cache, BooleanSupplier hasReceipts) {
+        this.source = source;
+        this.cache = cache;
+        this.hasReceipts = hasReceipts;
+    }
+
+    /** Thread-safe. */
+    void settleReceipts(Device device, long number) {
+        if (number > 0 && !Long.valueOf(number).equals(reportedNumbers.put(device, number))) {
+            dueNumbers.put(device, number);
+        }
+    }
+
+    /** Runs until the thread is interrupted. */
+    void runMaintenance() {
+        try {
+            for (long period = 0; ; period++) {
+                if (hasReceipts.getAsBoolean()) {
+                    runPeriod(period);
+                }
+                Thread.sleep(PERIOD);
+            }
+        } catch (InterruptedException _) {
+            LOG.debug("The maintenance of office writes has stopped");
+        }
+    }
+
+    private void runPeriod(long period) {
+        try {
+            SourceRules rules = cache.getRules();
+            try (Connection connection = source.getConnection()) {
+                recordWatermarks(connection, rules);
+                deleteSettledReceipts(connection, period);
+                if (hasExpiredRows || period % PERIODS_PER_EXPIRY == 0) {
+                    hasExpiredRows = deleteExpiredRows(connection) == EXPIRY_ROW_COUNT;
+                }
+            }
+        } catch (SQLException | ConfigurationException e) {
+            // The feed reports an unreachable source and rules that do not fit.
+            LOG.debug("Cannot maintain the tables of office writes", e);
+        }
+    }
+
+    private void recordWatermarks(Connection connection, SourceRules rules) throws SQLException {
+        try (StatementPipeline pipeline = new StatementPipeline(connection)) {
+            rules.addCheck(pipeline);
+            var _ = pipeline.readRows(_ -> true);
+        } catch (SQLException e) {
+            cache.discardRules(rules);
+            throw e;
+        }
+        LostKeys.recordWatermarks(connection, rules);
+    }
+
+    /** Each device has its turn in one of several periods, so that the deletes reach relays and offices evenly. */
+    private void deleteSettledReceipts(Connection connection, long period) throws SQLException {
+        List<Device> devices = new ArrayList<>();
+        List<Long> numbers = new ArrayList<>();
+        dueNumbers.forEach((device, number) -> {
+            if (Math.floorMod(device.hashCode() - period, PERIODS_PER_SETTLEMENT) == 0) {
+                devices.add(device);
+                numbers.add(number);
+            }
+        });
+        if (!devices.isEmpty()) {
+            Sql.executeUpdate(
+                    connection,
+                    WriteLog.getSql("delete-settled-receipts.sql"),
+                    devices.stream().map(Device::officeId).toArray(String[]::new),
+                    devices.stream().map(Device::name).toArray(String[]::new),
+                    numbers.stream().mapToLong(Long::longValue).toArray(),
+                    KEPT_RECEIPT_COUNT);
+        }
+        for (int index = 0; index < devices.size(); index++) {
+            dueNumbers.remove(devices.get(index), numbers.get(index));
+        }
+    }
+
+    static long deleteExpiredRows(Connection connection) throws SQLException {
+        return Sql.queryLong(
+                connection,
+                WriteLog.getSql("delete-expired-rows.sql"),
+                WriteTransaction.RETENTION.plus(EXPIRY_MARGIN).toString(),
+                EXPIRY_ROW_COUNT);
+    }
+}

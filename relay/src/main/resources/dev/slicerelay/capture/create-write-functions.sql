@@ -1,0 +1,99 @@
+-- Fails the check with the given index in its statement. See Step.
+CREATE OR REPLACE FUNCTION slicerelay.refuse_write(check_index integer) RETURNS boolean LANGUAGE plpgsql COST 10000 AS $$
+BEGIN
+    RAISE USING ERRCODE = 'SR001', MESSAGE = check_index;
+END $$;
+
+-- Runs writes in order, each in a subtransaction, and returns a row for each that it has attempted. See WriteRunner.
+--
+-- A write is statement_counts[i] consecutive elements of the last four arrays. A command is the format string of an EXECUTE, whose
+-- values are its arguments, an array literal in UTF-8, and then those results of the write's earlier statements that sources lists.
+-- Each statement returns one text[], and fails check 0 if it returns no row. A failed check does not decide a provisional write.
+CREATE OR REPLACE FUNCTION slicerelay.run_writes(
+    time_limit interval, devices integer[], provisional boolean[], statement_counts integer[],
+    definitions text[], commands text[], arguments bytea[], sources text[])
+RETURNS TABLE (write_number integer, results text[], failed_statement integer, error_state text, error_constraint text, error_message text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    deadline timestamptz := pg_catalog.clock_timestamp() + time_limit;
+    -- An element of a local array is found in constant time.
+    all_definitions text[] := definitions;
+    all_commands text[] := commands;
+    all_arguments bytea[] := arguments;
+    all_sources text[] := sources;
+    deferred_devices integer[] := '{}';
+    last_statement integer := 0;
+    first_statement integer;
+    current_statement integer;
+    bound_values text[];
+    produced text[];
+    source integer;
+    error_detail text;
+BEGIN
+    -- A deferrable constraint is checked at the end of each write, so that it rejects only that write.
+    SET CONSTRAINTS ALL DEFERRED;
+    FOR number IN 1 .. pg_catalog.cardinality(devices) LOOP
+        first_statement := last_statement + 1;
+        last_statement := last_statement + statement_counts[number];
+        CONTINUE WHEN devices[number] = ANY (deferred_devices);
+        write_number := number;
+        -- A check can miss a row that another transaction has changed since the statement began, so it must fail twice.
+        FOR attempt IN 1 .. 2 LOOP
+            results := '{}';
+            error_state := NULL;
+            BEGIN
+                FOR statement IN first_statement .. last_statement LOOP
+                    current_statement := statement;
+                    IF all_definitions[statement] IS NOT NULL THEN
+                        IF NOT EXISTS (SELECT FROM pg_catalog.pg_prepared_statements
+                                WHERE name = pg_catalog.split_part(all_definitions[current_statement], ' ', 2)) THEN
+                            EXECUTE all_definitions[statement];
+                        END IF;
+                    END IF;
+                    bound_values := pg_catalog.convert_from(all_arguments[statement], 'UTF8')::text[];
+                    IF all_sources[statement] IS NOT NULL THEN
+                        FOREACH source IN ARRAY all_sources[statement]::integer[] LOOP
+                            bound_values := pg_catalog.array_append(bound_values, results[source]);
+                        END LOOP;
+                    END IF;
+                    EXECUTE pg_catalog.format(all_commands[statement], VARIADIC bound_values) INTO produced;
+                    IF produced IS NULL THEN
+                        PERFORM slicerelay.refuse_write(0);
+                    END IF;
+                    results := pg_catalog.array_cat(results, produced);
+                END LOOP;
+                current_statement := NULL;
+                SET CONSTRAINTS ALL IMMEDIATE;
+                SET CONSTRAINTS ALL DEFERRED;
+            EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+                GET STACKED DIAGNOSTICS error_state = RETURNED_SQLSTATE, error_constraint = CONSTRAINT_NAME,
+                    error_message = MESSAGE_TEXT, error_detail = PG_EXCEPTION_DETAIL;
+                error_message := error_message || coalesce(': ' || nullif(error_detail, ''), '');
+                failed_statement := current_statement - first_statement;
+            END;
+            EXIT WHEN error_state IS DISTINCT FROM 'SR001' OR provisional[number];
+        END LOOP;
+        RETURN NEXT;
+        EXIT WHEN error_state = '57014' OR pg_catalog.clock_timestamp() > deadline;
+        -- The later writes of a device wait for one that stays undecided. WriteRunner has the same classes of errors.
+        IF error_state = 'SR001' AND provisional[number] THEN
+            deferred_devices := deferred_devices || devices[number];
+        ELSIF error_state ~ '^(55P03|25006|40|53|57|58|08|XX)' THEN
+            deferred_devices := deferred_devices || devices[number];
+            -- The batch has used its time for waiting.
+            PERFORM pg_catalog.set_config('lock_timeout', '1ms', true);
+        END IF;
+    END LOOP;
+END $$;
+
+-- Changes with everything that SourceRules has. A foreign key to a table shows in that table's triggers.
+CREATE OR REPLACE FUNCTION slicerelay.compute_write_checksum(relations oid[], types oid[], vacant_names name[], function_names name[])
+RETURNS bigint LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+    RETURN hash_record_extended(ROW(
+        slicerelay.compute_checksum(relations, types, vacant_names),
+        (SELECT sum(oid::bigint) FROM pg_trigger WHERE tgrelid = ANY (relations)),
+        ARRAY(SELECT xmin FROM pg_proc WHERE proname = ANY (function_names)),
+        (SELECT xmin FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1)), 0);
+END $$;

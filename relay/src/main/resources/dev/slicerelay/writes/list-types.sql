@@ -1,0 +1,1 @@
+SELECT ARRAY(SELECT DISTINCT id FROM unnest(?::bigint[]::oid[]) root, slicerelay.list_types(root) id WHERE id >= 16384)::text
