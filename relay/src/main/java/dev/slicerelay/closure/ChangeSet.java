@@ -5,6 +5,7 @@ import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +44,30 @@ public final class ChangeSet {
     static final int SLOPE_BITS = Long.SIZE / FIELD_COUNT;
     static final long MAX_SLOPE = (1L << SLOPE_BITS) - 1;
 
+    /** The flags of an entry in {@link #listEntries}. */
+    static final int HAD_ROW = 1;
+
+    static final int HAS_ROW = 2;
+
+    /** Listing the entries of all offices costs as much as reading the masks of one in this many. */
+    private static final int SLOTS_PER_MASK_LISTING = 16;
+
     private final SpillArray words;
     private final long[] descriptors;
     private final int size;
     private final SlotMaps maps;
 
-    /** By slot. A batch that is small for the fleet has none, and counts the bits of its masks. */
-    private final int @Nullable [] entryCounts;
+    /** A batch that is small for the fleet has none, and counts the bits of its masks. */
+    private final @Nullable SlotSummary summary;
 
     private final int[] toggledSlots;
     private final Int2IntMap tableIndexesById;
+
+    /** The current offices need it for a fraction of a second, and it is cheaper to rebuild than to keep through a collection. */
+    private volatile @Nullable WeakReference<SlotEntries> slotEntries;
+
+    /** The calls of {@link #listEntries} that have lacked {@link #slotEntries}. A race only shifts when those are built. */
+    private int maskListingCount;
 
     /** The state before or after the batch. */
     public enum Side {
@@ -76,14 +91,14 @@ public final class ChangeSet {
             SlotMaps maps,
             long[] descriptors,
             int size,
-            int @Nullable [] entryCounts,
+            @Nullable SlotSummary summary,
             int[] toggledSlots,
             Int2IntMap tableIndexesById) {
         this.maps = maps;
         words = maps.words();
         this.descriptors = descriptors;
         this.size = size;
-        this.entryCounts = entryCounts;
+        this.summary = summary;
         this.toggledSlots = toggledSlots;
         this.tableIndexesById = tableIndexesById;
     }
@@ -102,8 +117,7 @@ public final class ChangeSet {
     }
 
     public long getByteCount() {
-        return Long.BYTES * (words.size() + descriptors.length)
-                + (entryCounts == null ? 0 : (long) Integer.BYTES * entryCounts.length);
+        return Long.BYTES * (words.size() + descriptors.length) + (summary == null ? 0 : summary.getByteCount());
     }
 
     /** Returns the slots of the offices that the batch created or deleted. The entries do not describe their change. */
@@ -165,8 +179,8 @@ public final class ChangeSet {
 
     /** Returns the number of entries that change the office's slice. */
     public int countEntries(int slot) {
-        if (entryCounts != null) {
-            return slot >= 0 && slot < entryCounts.length ? entryCounts[slot] : 0;
+        if (summary != null) {
+            return summary.countEntries(slot);
         }
         int count = 0;
         for (int block = 0; block < getBlockCount(); block++) {
@@ -177,11 +191,15 @@ public final class ChangeSet {
     }
 
     /**
-     * Returns {@link #countEntries}. If that must read the office's masks, it also appends the entries to {@code entries}: each times
+     * Returns {@link #countEntries}. Unless that takes much longer, it also appends the entries to {@code entries}, in any order: each times
      * 4, plus 1 if the office has its row before the batch, plus 2 if it has it afterwards.
      */
     public int listEntries(int slot, IntArrayList entries) {
-        if (entryCounts != null) {
+        SlotEntries listed = findSlotEntries();
+        if (listed != null) {
+            return listed.copyEntries(slot, entries);
+        }
+        if (summary != null) {
             return countEntries(slot);
         }
         int oldSize = entries.size();
@@ -199,18 +217,31 @@ public final class ChangeSet {
         return entries.size() - oldSize;
     }
 
+    private @Nullable SlotEntries findSlotEntries() {
+        WeakReference<SlotEntries> reference = slotEntries;
+        SlotEntries listed = reference == null ? null : reference.get();
+        if (listed == null && size > 0 && ++maskListingCount > maps.slotLimit() / SLOTS_PER_MASK_LISTING) {
+            maskListingCount = 0;
+            if (SlotEntries.canList(this)) {
+                listed = new SlotEntries(this);
+                slotEntries = new WeakReference<>(listed);
+            }
+        }
+        return listed;
+    }
+
     /** Returns false only if no entry changes the office's slice, in constant time. */
     boolean mayHaveEntries(int slot) {
-        return entryCounts == null || countEntries(slot) > 0;
+        return summary == null || countEntries(slot) > 0;
     }
 
     /** Returns the slots of the offices whose slices the entries change. */
     public BitSet findAffectedSlots() {
-        long[] bitmap = new long[Math.ceilDiv(maps.slotLimit(), Long.SIZE)];
-        for (int slot = 0; entryCounts != null && slot < entryCounts.length; slot++) {
-            bitmap[slot / Long.SIZE] |= (long) Integer.signum(entryCounts[slot]) << slot;
+        if (summary != null) {
+            return summary.findAffectedSlots();
         }
-        for (int index = 0; entryCounts == null && index < getBlockCount() * MAP_COUNT; index++) {
+        long[] bitmap = new long[Math.ceilDiv(maps.slotLimit(), Long.SIZE)];
+        for (int index = 0; index < getBlockCount() * MAP_COUNT; index++) {
             if (maps.addSlots(getMap(index % MAP_COUNT, index / MAP_COUNT), bitmap)) {
                 BitSet allSlots = new BitSet();
                 allSlots.set(0, maps.slotLimit());
@@ -235,7 +266,11 @@ public final class ChangeSet {
     }
 
     long getMask(int kind, int block, int slot) {
-        return maps.getMask(getMap(kind, block), slot);
+        return summary == null || summary.mayHaveMask(kind, block, slot) ? maps.getMask(getMap(kind, block), slot) : 0;
+    }
+
+    void scanMasks(int kind, int block, MaskConsumer consumer) {
+        maps.scanMasks(getMap(kind, block), -1L, consumer);
     }
 
     /** Returns the union of {@link #getMask(Side, int, int)} over all offices. */

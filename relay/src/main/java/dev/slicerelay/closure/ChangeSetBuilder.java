@@ -8,7 +8,6 @@ import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,47 +56,15 @@ final class ChangeSetBuilder {
             touched.forEach(table -> table.changes.clear());
             SlotMaps maps = new SlotMaps(words, slotLimit);
             return new ChangeSet(
-                    maps, descriptors, size, countEntries(maps, descriptors, size), toggledSlots, tableIndexesById);
+                    maps, descriptors, size, summarizeSlots(maps, descriptors, size), toggledSlots, tableIndexesById);
         }
     }
 
-    /** Returns each office's number of entries, or null if that array would be large for a batch of this size. */
-    private int @Nullable [] countEntries(SlotMaps maps, long[] descriptors, int size) {
-        if (size <= ChangeSet.BLOCK_SIZE || size < slotLimit / MAX_COUNTED_SLOTS_PER_ENTRY) {
-            return null;
-        }
-        int[] totals = new int[slotLimit];
-        resources.getWorkers().processRanges(size, ENTRIES_PER_TASK, (_, start, end) -> {
-            int[] counts = new int[slotLimit];
-            for (int kind = 0; kind < ChangeSet.MAP_COUNT; kind++) {
-                countEntries(
-                        maps,
-                        descriptors,
-                        kind,
-                        start / ChangeSet.BLOCK_SIZE,
-                        Math.ceilDiv(end, ChangeSet.BLOCK_SIZE),
-                        counts);
-            }
-            synchronized (totals) {
-                Arrays.setAll(totals, slot -> totals[slot] + counts[slot]);
-            }
-        });
-        return totals;
-    }
-
-    /** Reads a map that consecutive blocks share only once. */
-    private static void countEntries(
-            SlotMaps maps, long[] descriptors, int kind, int fromBlock, int toBlock, int[] counts) {
-        int block = fromBlock;
-        while (block < toBlock) {
-            long map = descriptors[block * ChangeSet.DESCRIPTOR_LENGTH + kind];
-            int firstBlock = block;
-            while (block < toBlock && descriptors[block * ChangeSet.DESCRIPTOR_LENGTH + kind] == map) {
-                block++;
-            }
-            int blockCount = block - firstBlock;
-            maps.scanMasks(map, -1L, (slot, mask) -> counts[slot] += blockCount * Long.bitCount(mask));
-        }
+    /** Returns null if the summary would be large for a batch of this size. */
+    private @Nullable SlotSummary summarizeSlots(SlotMaps maps, long[] descriptors, int size) {
+        return size <= ChangeSet.BLOCK_SIZE || size < slotLimit / MAX_COUNTED_SLOTS_PER_ENTRY
+                ? null
+                : new SlotSummary(maps, descriptors, size, resources.getWorkers());
     }
 
     /** Appends the table and the index of each net change by row id. A row's rank among the changed rows replaces a sort. */

@@ -10,6 +10,7 @@ import dev.slicerelay.store.sets.SetStore;
 import dev.slicerelay.store.sets.Worker;
 import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,7 +61,11 @@ class SlotMapsTest {
     }
 
     private void checkChangeSet(Entry[] entries, int slotLimit) {
-        ChangeSet changes = writeChangeSet(entries, slotLimit);
+        checkChangeSet(writeChangeSet(entries, slotLimit, false), entries, slotLimit);
+        checkChangeSet(writeChangeSet(entries, slotLimit, true), entries, slotLimit);
+    }
+
+    private void checkChangeSet(ChangeSet changes, Entry[] entries, int slotLimit) {
         BitSet affectedSlots = new BitSet();
         for (int block = 0; block < changes.getBlockCount(); block++) {
             long[] before = new long[slotLimit + 1];
@@ -86,6 +91,21 @@ class SlotMapsTest {
         assertThat(changes.countOfficeChanges(0, entries.length))
                 .isEqualTo(
                         IntStream.range(0, slotLimit).map(changes::countEntries).sum());
+        if (SlotEntries.canList(changes)) {
+            SlotEntries listed = new SlotEntries(changes);
+            IntStream.rangeClosed(-1, slotLimit).forEach(slot -> checkEntries(changes, listed, slot));
+        }
+    }
+
+    private static void checkEntries(ChangeSet changes, SlotEntries listed, int slot) {
+        IntArrayList expected = new IntArrayList();
+        for (ChangeCursor cursor = new ChangeCursor(changes, slot); cursor.hasEntry(); cursor.moveToNext()) {
+            expected.add(4 * cursor.getEntry() + (cursor.hadRow() ? 1 : 0) + (cursor.hasRow() ? 2 : 0));
+        }
+        IntArrayList actual = new IntArrayList();
+        assertThat(listed.copyEntries(slot, actual)).isEqualTo(expected.size());
+        actual.sort(null);
+        assertThat(actual.toIntArray()).isEqualTo(expected.toIntArray());
     }
 
     private static void checkMasks(ChangeSet changes, Side side, int block, long[] expected) {
@@ -104,7 +124,7 @@ class SlotMapsTest {
             int set = entry == 0 ? OfficeSets.ALL : SetStore.getSingleton(900 * entry);
             return new Entry(set, set, true);
         });
-        assertThat(writeChangeSet(entries, 60_000).getByteCount()).isLessThan(1000);
+        assertThat(writeChangeSet(entries, 60_000, false).getByteCount()).isLessThan(1000);
     }
 
     private int createSet(IntStream slots) {
@@ -112,7 +132,7 @@ class SlotMapsTest {
         return worker.union().finishUnion(OfficeSets.EMPTY);
     }
 
-    private ChangeSet writeChangeSet(Entry[] entries, int slotLimit) {
+    private ChangeSet writeChangeSet(Entry[] entries, int slotLimit, boolean hasSummary) {
         ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker.delta(), worker.prefetcher());
         for (int index = 0; index < entries.length; index++) {
             Entry entry = entries[index];
@@ -124,7 +144,9 @@ class SlotMapsTest {
         SpillArray words = new SpillArray(directory);
         long[] descriptors = new long[Math.ceilDiv(entries.length, ChangeSet.BLOCK_SIZE) * ChangeSet.DESCRIPTOR_LENGTH];
         writer.copyBlocks(words, descriptors, 0);
-        return new ChangeSet(
-                new SlotMaps(words, slotLimit), descriptors, entries.length, null, new int[0], Int2IntMaps.EMPTY_MAP);
+        SlotMaps maps = new SlotMaps(words, slotLimit);
+        SlotSummary summary =
+                hasSummary ? new SlotSummary(maps, descriptors, entries.length, new WorkerPool(sets)) : null;
+        return new ChangeSet(maps, descriptors, entries.length, summary, new int[0], Int2IntMaps.EMPTY_MAP);
     }
 }

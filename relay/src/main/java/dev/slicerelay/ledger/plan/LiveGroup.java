@@ -6,7 +6,6 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.protocol.RowColumns;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,12 +13,12 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A group of a small live delivery. It is encoded from its {@link LiveRow}s if all of them have their values. */
+/** A group of a small live delivery. It is encoded from its {@link LiveRow}s if all of them have their images. */
 final class LiveGroup implements RowGroup, Plan.Group {
     private final int table;
     private final Operation operation;
     private final List<Reference> references = new ArrayList<>();
-    private final List<RowColumns.Selection> values = new ArrayList<>();
+    private final List<byte[]> rowImages = new ArrayList<>();
     private final BitSet changedColumns = new BitSet();
     private long byteCount;
 
@@ -32,8 +31,9 @@ final class LiveGroup implements RowGroup, Plan.Group {
     void addRow(long address, long oldAddress, @Nullable LiveRow decoded) {
         references.add(new Reference(null, address, oldAddress));
         if (decoded != null) {
-            values.add(requireNonNull(decoded.values()));
-            byteCount += decoded.imageBytes();
+            byte[] image = requireNonNull(decoded.image());
+            rowImages.add(image);
+            byteCount += image.length;
         }
     }
 
@@ -81,7 +81,7 @@ final class LiveGroup implements RowGroup, Plan.Group {
     }
 
     private boolean isDecoded() {
-        return values.size() == references.size();
+        return rowImages.size() == references.size();
     }
 
     @Override
@@ -89,11 +89,7 @@ final class LiveGroup implements RowGroup, Plan.Group {
         if (!isDecoded() || firstRow > 0 || byteCount > maxBytes) {
             return Optional.empty();
         }
-        return Optional.of(ChunkCodec.encodeSelections(
-                schema.getTable(table),
-                table,
-                operation,
-                operation == Operation.UPDATE ? changedColumns : null,
-                values));
+        return Optional.of(ChunkCodec.encodeChunk(
+                schema, table, operation, operation == Operation.UPDATE ? changedColumns : null, rowImages));
     }
 }

@@ -10,16 +10,18 @@ import dev.slicerelay.ledger.window.TableIndexes;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the small deliveries of current offices, of which a relay sends tens of thousands a second. Their rows overlap, but no
- * two offices need the same ones, so they share each row's decoded form and no chunk. Thread-safe.
+ * two offices need the same ones, so they share each row's image and changed columns and no chunk. Thread-safe.
  */
 public final class LivePlanner {
     /** A relay that has fallen behind by ten seconds of 12,000 changes a second still decodes each row once. */
@@ -51,6 +53,9 @@ public final class LivePlanner {
 
     /** A ring by {@link LiveRow#sequence}. Its elements are immutable, so a race at worst decodes a row twice. */
     private volatile @Nullable LiveRow[] cachedRows = new LiveRow[1];
+
+    /** Few sets of changed columns occur, so their one instance stays in the processor's cache. A race only replaces an element. */
+    private final AtomicReferenceArray<BitSet> recentColumnSets = new AtomicReferenceArray<>(64);
 
     public LivePlanner(Schema schema, RowImages images, TableIndexes tableIndexes, LedgerOptions options) {
         this.schema = schema;
@@ -126,7 +131,7 @@ public final class LivePlanner {
         if (table == Slices.NOT_FOUND) {
             return null;
         }
-        row = LiveRow.decodeEntry(batch, entry, schema, table, images);
+        row = LiveRow.decodeEntry(batch, entry, schema, table, images, this::internColumns);
         int length = Integer.highestOneBit(Math.min(
                 maxCachedRowCount,
                 Math.max(
@@ -138,6 +143,12 @@ public final class LivePlanner {
         }
         ring[(int) sequence & (ring.length - 1)] = row;
         return row;
+    }
+
+    private BitSet internColumns(BitSet columns) {
+        return recentColumnSets.updateAndGet(
+                Math.floorMod(HashCommon.mix(columns.hashCode()), recentColumnSets.length()),
+                recent -> columns.equals(recent) ? recent : columns);
     }
 
     /** Adds the operation, if any, that has the effect of the changes in [start, end), which are those of one row. */
@@ -155,7 +166,7 @@ public final class LivePlanner {
             return;
         }
         LiveGroup group = findGroup(groups, last.table(), oldAddress == ABSENT ? Operation.INSERT : Operation.UPDATE);
-        boolean isDecoded = last.values() != null;
+        boolean isDecoded = last.image() != null;
         // The changed columns of an unbroken series of updates include those that differ between its ends.
         for (int index = start; oldAddress != ABSENT && isDecoded && index < end; index++) {
             BitSet changed = getRow(rows, keys[index]).changedColumns();

@@ -4,36 +4,39 @@ import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.protocol.RowColumns;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.BitSet;
-import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry of a recent batch, decoded once for all offices that it concerns. Immutable.
+ * An entry of a recent batch, read once for all offices that it concerns. Immutable.
  *
  * @param sequence identifies the entry among those of all batches
  * @param table the index in the office schema
- * @param values the new version, or null if it is absent or needs more than a plain chunk
+ * @param image the new version, or null if it is absent or needs more than a plain chunk
  * @param changedColumns the columns in which the two versions differ, or null if they were not compared
  */
+@SuppressWarnings("ArrayRecordComponent")
 record LiveRow(
         long sequence,
         int table,
         int row,
         long oldAddress,
         long newAddress,
-        RowColumns.@Nullable Selection values,
-        int imageBytes,
+        byte @Nullable [] image,
         @Nullable BitSet changedColumns) {
     /** No value of such a row is worth omitting from an update. */
     static final int MAX_IMAGE_BYTES = 1024;
 
-    private static final int[] FIRST_ROW = {0};
-
-    static LiveRow decodeEntry(Batch batch, int entry, Schema schema, int tableIndex, RowImages images) {
+    static LiveRow decodeEntry(
+            Batch batch,
+            int entry,
+            Schema schema,
+            int tableIndex,
+            RowImages images,
+            UnaryOperator<BitSet> columnInterner) {
         ChangeSet changes = batch.getChanges();
         Table table = schema.getTable(tableIndex);
         long oldAddress = changes.getOldAddress(entry);
@@ -51,11 +54,8 @@ record LiveRow(
                 changes.getRow(entry),
                 oldAddress,
                 newAddress,
-                image == null
-                        ? null
-                        : new RowColumns.Selection(new RowColumns(table.columns(), List.of(image)), FIRST_ROW),
-                image == null ? 0 : image.length,
-                changed);
+                image,
+                changed == null ? null : columnInterner.apply(changed));
     }
 
     private static byte @Nullable [] readSmallImage(Table table, RowImages images, long address) {

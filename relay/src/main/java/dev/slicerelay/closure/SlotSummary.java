@@ -1,0 +1,82 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.sets.WorkerPool;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Each office's number of entries in a {@link ChangeSet}, and the <em>sections</em> of blocks in which it has a mask of each kind. An office
+ * that a move does not concern therefore reads none of the move's masks. Immutable after construction.
+ */
+final class SlotSummary {
+    private static final int SECTION_BLOCK_COUNT = 128;
+
+    private final int[] entryCounts;
+
+    /** By section and kind of mask. */
+    private final BitSet[] sectionSlots;
+
+    SlotSummary(SlotMaps maps, long[] descriptors, int size, WorkerPool workers) {
+        int sectionLength = SECTION_BLOCK_COUNT * ChangeSet.BLOCK_SIZE;
+        entryCounts = new int[maps.slotLimit()];
+        sectionSlots = new BitSet[Math.ceilDiv(size, sectionLength) * ChangeSet.MAP_COUNT];
+        workers.processRanges(size, sectionLength, (_, start, end) -> {
+            int[] counts = new int[maps.slotLimit()];
+            for (int kind = 0; kind < ChangeSet.MAP_COUNT; kind++) {
+                sectionSlots[start / sectionLength * ChangeSet.MAP_COUNT + kind] = countEntries(
+                        maps,
+                        descriptors,
+                        kind,
+                        start / ChangeSet.BLOCK_SIZE,
+                        Math.ceilDiv(end, ChangeSet.BLOCK_SIZE),
+                        counts);
+            }
+            synchronized (entryCounts) {
+                Arrays.setAll(entryCounts, slot -> entryCounts[slot] + counts[slot]);
+            }
+        });
+    }
+
+    /** Returns the slots that have entries. It reads a map that consecutive blocks share only once. */
+    private static BitSet countEntries(
+            SlotMaps maps, long[] descriptors, int kind, int fromBlock, int toBlock, int[] counts) {
+        int[] oldCounts = counts.clone();
+        int block = fromBlock;
+        while (block < toBlock) {
+            long map = descriptors[block * ChangeSet.DESCRIPTOR_LENGTH + kind];
+            int firstBlock = block;
+            while (block < toBlock && descriptors[block * ChangeSet.DESCRIPTOR_LENGTH + kind] == map) {
+                block++;
+            }
+            int blockCount = block - firstBlock;
+            maps.scanMasks(map, -1L, (slot, mask) -> counts[slot] += blockCount * Long.bitCount(mask));
+        }
+        long[] slots = new long[Math.ceilDiv(counts.length, Long.SIZE)];
+        for (int slot = 0; slot < counts.length; slot++) {
+            slots[slot / Long.SIZE] |= (long) Integer.signum(counts[slot] - oldCounts[slot]) << slot;
+        }
+        return BitSet.valueOf(slots);
+    }
+
+    int countEntries(int slot) {
+        return slot >= 0 && slot < entryCounts.length ? entryCounts[slot] : 0;
+    }
+
+    /** Returns false only if the office's mask of {@code kind} is empty in {@code block}. */
+    boolean mayHaveMask(int kind, int block, int slot) {
+        return slot >= 0 && sectionSlots[block / SECTION_BLOCK_COUNT * ChangeSet.MAP_COUNT + kind].get(slot);
+    }
+
+    BitSet findAffectedSlots() {
+        BitSet slots = new BitSet();
+        Arrays.stream(sectionSlots).forEach(slots::or);
+        return slots;
+    }
+
+    long getByteCount() {
+        return (long) Integer.BYTES * entryCounts.length
+                + Arrays.stream(sectionSlots)
+                        .mapToLong(slots -> slots.size() / Byte.SIZE)
+                        .sum();
+    }
+}
