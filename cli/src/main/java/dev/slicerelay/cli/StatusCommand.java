@@ -184,6 +184,9 @@ final class StatusCommand extends SourceCommand {
             details.add("sent " + Formats.formatNumber(office.sentRowCount()) + " of "
                     + Formats.formatCount(office.expectedRowCount(), "row") + ", none applied yet");
         }
+        if (office.pendingWrites() > 0) {
+            details.add(Formats.formatCount(office.pendingWrites(), "pending write"));
+        }
         if (office.repairedRowCount() > 0) {
             details.add("repaired " + Formats.formatCount(office.repairedRowCount(), "row"));
         }

@@ -31,6 +31,7 @@ public record Warning(Kind kind, String text) {
         TYPE_NOT_CONVERTED,
         LOCAL_WRITES_OVERWRITTEN,
         LOCAL_VALUES_UNMATCHED,
+        WRITES_FAILING,
         EDGE_OUTDATED,
         EDGE_REFUSED_OFFICE,
 

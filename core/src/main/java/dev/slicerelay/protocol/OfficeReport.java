@@ -12,6 +12,7 @@ import java.util.List;
  * @param auditRequested true if something other than a delivery may have changed replicated rows since the last comparison
  * @param error why the last delivery could not be applied, or empty
  * @param warnings what {@code status} shows for the office. Each change is written to the source, so round figures.
+ * @param pendingWriteCount the number of the office's own writes that have no receipt yet
  */
 public record OfficeReport(
         Position position,
@@ -22,7 +23,32 @@ public record OfficeReport(
         List<Long> stubTableIds,
         boolean auditRequested,
         String error,
-        List<Warning> warnings) {
+        List<Warning> warnings,
+        long pendingWriteCount) {
+    /** Creates a report without pending writes. */
+    public OfficeReport(
+            Position position,
+            long rowCount,
+            long parkedCount,
+            long heldCount,
+            long retainedCount,
+            List<Long> stubTableIds,
+            boolean auditRequested,
+            String error,
+            List<Warning> warnings) {
+        this(
+                position,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                stubTableIds,
+                auditRequested,
+                error,
+                warnings,
+                0);
+    }
+
     /** Creates a report without warnings. */
     public OfficeReport(
             Position position,
@@ -38,7 +64,16 @@ public record OfficeReport(
 
     public OfficeReport withoutWarnings() {
         return new OfficeReport(
-                position, rowCount, parkedCount, heldCount, retainedCount, stubTableIds, auditRequested, error);
+                position,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                stubTableIds,
+                auditRequested,
+                error,
+                List.of(),
+                pendingWriteCount);
     }
 
     public OfficeReport withError(String newError) {
@@ -51,7 +86,8 @@ public record OfficeReport(
                 stubTableIds,
                 auditRequested,
                 newError,
-                warnings);
+                warnings,
+                pendingWriteCount);
     }
 
     public long countExceptions() {

@@ -42,7 +42,8 @@ final class ReportFormats {
                         report.stubTableIds(),
                         report.auditRequested(),
                         report.error())
-                .writeRecords(report.warnings(), ReportFormats::writeWarning);
+                .writeRecords(report.warnings(), ReportFormats::writeWarning)
+                .writeTagged(1, report.pendingWriteCount() == 0 ? null : report.pendingWriteCount());
     }
 
     static OfficeReport readReport(FieldReader input) {
@@ -55,7 +56,8 @@ final class ReportFormats {
                 input.readList(FieldReader::readLong),
                 input.readBoolean(),
                 input.readString(),
-                input.readRecords(ReportFormats::readWarning));
+                input.readRecords(ReportFormats::readWarning),
+                input.readTagged(1, FieldReader::readLong).orElse(0L));
     }
 
     private static void writeWarning(Warning warning, FieldWriter output) {

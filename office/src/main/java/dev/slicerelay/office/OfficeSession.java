@@ -462,7 +462,8 @@ public final class OfficeSession implements AutoCloseable {
                 stored.stubTableIds(),
                 stored.auditRequested() || comparisons.isAuditInterrupted(),
                 ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error),
-                stored.warnings());
+                outbox.appendWarnings(stored.warnings()),
+                outbox.getPendingCount());
     }
 
     private void recordError(Throwable failure) {

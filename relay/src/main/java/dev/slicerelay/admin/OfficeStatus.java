@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagMillis the age of the oldest committed change that the office lacks; an upper bound if no relay saw that commit
  * @param silenceMillis the time since the office's last message, or 0 while its heartbeats arrive
  * @param sentRowCount the progress of the transfer in flight towards {@code expectedRowCount}
+ * @param pendingWrites the number of its own writes that it last reported as undecided
  * @param exceptionListId changes whenever the office reports its parked, held and retained rows
  * @param error why the office could not apply its last delivery, or empty
  * @param pauseReason why {@code pause} or {@code max_removal_percent} has stopped its deliveries, or empty
@@ -44,6 +45,7 @@ public record OfficeStatus(
         long parkedCount,
         long heldCount,
         long retainedCount,
+        long pendingWrites,
         int exceptionListId,
         long sentRowCount,
         long expectedRowCount,
@@ -108,6 +110,7 @@ public record OfficeStatus(
                 report.parkedCount(),
                 report.heldCount(),
                 report.retainedCount(),
+                report.pendingWriteCount(),
                 report.listId(),
                 report.sentRowCount(),
                 report.expectedRowCount(),
@@ -157,6 +160,7 @@ public record OfficeStatus(
                 parkedCount,
                 heldCount,
                 retainedCount,
+                pendingWrites,
                 exceptionListId,
                 sentRowCount,
                 expectedRowCount,

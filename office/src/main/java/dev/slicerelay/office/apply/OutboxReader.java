@@ -18,6 +18,8 @@ public interface OutboxReader extends AutoCloseable {
      */
     List<Long> listPendingNonces(int limit);
 
+    long countPendingWrites();
+
     /** Returns the write, unless the outbox no longer has it. */
     Optional<OfficeWrite> findWrite(long nonce);
 

@@ -2,15 +2,18 @@ package dev.slicerelay.office.outbox;
 
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.WriteSigner;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,7 @@ public final class OutboxSession {
     private @Nullable Upload upload;
     private long nextSettleMillis;
     private long settledReceiptCount;
+    private long pendingCount;
 
     /**
      * The clock, randomness, credential and thread of an outbox. The uploader's thread calls the suppliers too.
@@ -100,9 +104,25 @@ public final class OutboxSession {
         updateUpload();
     }
 
-    /** Returns why writes cannot be sent, or the empty string. */
-    public String getError() {
-        return upload == null ? "" : upload.uploader().getError();
+    /** Returns the last known number, also between two connections. */
+    public long getPendingCount() {
+        if (upload != null && upload.uploader().getPendingCount() >= 0) {
+            pendingCount = upload.uploader().getPendingCount();
+        }
+        return pendingCount;
+    }
+
+    /** Returns {@code warnings}, followed by the outbox's. */
+    public List<Warning> appendWarnings(List<Warning> warnings) {
+        String error = upload == null ? "" : upload.uploader().getPersistentError();
+        return error.isEmpty()
+                ? warnings
+                : Stream.concat(
+                                warnings.stream(),
+                                Stream.of(new Warning(
+                                        Warning.Kind.WRITES_FAILING,
+                                        "Its writes cannot be sent, and stay pending: " + error + ".")))
+                        .toList();
     }
 
     /** No delivery may be being applied. */

@@ -53,6 +53,9 @@ final class WriteUploader implements AutoCloseable {
     /** The consecutive failures, about 30 s of retries, after which the office logs a warning. */
     private static final int ROUTINE_FAILURE_COUNT = 11;
 
+    /** A large backlog is counted less often, so that counting takes a few percent of a core. */
+    private static final long COUNTED_WRITES_PER_MILLI = 50;
+
     private static final long UNANSWERED = Long.MAX_VALUE;
 
     private final Supplier<OutboxReader> readers;
@@ -67,7 +70,8 @@ final class WriteUploader implements AutoCloseable {
 
     private volatile long settledNumber;
     private final AtomicLong receiptCount = new AtomicLong();
-    private volatile String error = "";
+    private volatile long pendingCount = -1;
+    private volatile String persistentError = "";
 
     private @Nullable OutboxReader reader;
     private long streamId;
@@ -79,6 +83,8 @@ final class WriteUploader implements AutoCloseable {
     private long nextScanMillis = Long.MIN_VALUE;
     private long resumeMillis = Long.MIN_VALUE;
     private long activeUntilMillis = Long.MIN_VALUE;
+    private long nextCountMillis = Long.MIN_VALUE;
+    private String error = "";
     private int failureCount;
     private int receiptTimeoutCount;
 
@@ -104,9 +110,14 @@ final class WriteUploader implements AutoCloseable {
         return receiptCount.get();
     }
 
-    /** Returns why the last stream has failed, until a batch succeeds. */
-    String getError() {
-        return error;
+    /** Returns the number of pending writes about a second ago, or -1 before the first count. */
+    long getPendingCount() {
+        return pendingCount;
+    }
+
+    /** Returns why the last {@link #ROUTINE_FAILURE_COUNT} or more streams have failed, or the empty string. */
+    String getPersistentError() {
+        return persistentError;
     }
 
     /** Handles the relay's answers and sends what is due. Returns the milliseconds until the next call. */
@@ -122,6 +133,13 @@ final class WriteUploader implements AutoCloseable {
         try {
             if (nowMillis >= resumeMillis && 2 * openBytes <= window.getLimitBytes()) {
                 sendDueWrites(nowMillis);
+            }
+            if (nowMillis >= nextCountMillis) {
+                nextCountMillis = nowMillis + SCAN_INTERVAL_MILLIS + pendingCount / COUNTED_WRITES_PER_MILLI;
+                pendingCount = getReader().countPendingWrites();
+                if (pendingCount == 0 && openBatches.isEmpty() && nowMillis >= resumeMillis) {
+                    clearFailures();
+                }
             }
         } catch (OfficeDatabaseException e) {
             close();
@@ -145,15 +163,26 @@ final class WriteUploader implements AutoCloseable {
             window.recordAnswer(batch.weight(), nowMillis - batch.sentMillis());
             batch.nonces().forEach(nonce -> answerMillis.replace(nonce, nowMillis));
             if (!batch.nonces().isEmpty()) {
-                failureCount = 0;
-                error = "";
+                clearFailures();
             }
         }
     }
 
+    private void clearFailures() {
+        failureCount = 0;
+        error = "";
+        persistentError = "";
+    }
+
+    private OutboxReader getReader() {
+        if (reader == null) {
+            reader = readers.get();
+        }
+        return reader;
+    }
+
     private void sendDueWrites(long nowMillis) {
-        OutboxReader outbox = reader == null ? readers.get() : reader;
-        reader = outbox;
+        OutboxReader outbox = getReader();
         long previousVersion = version;
         version = outbox.readVersion();
         List<OfficeWrite> writes = List.of();
@@ -223,6 +252,7 @@ final class WriteUploader implements AutoCloseable {
             LOG.info("Sending the office's writes again: {}", cause);
         }
         error = cause;
+        persistentError = failureCount >= ROUTINE_FAILURE_COUNT ? cause : "";
         resumeMillis = nowMillis + Backoff.computeDelay(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS, failureCount);
         restartStream();
     }

@@ -60,7 +60,6 @@ class WriteUploaderTest {
         uploader.addResult(WriteResult.forBatch(first, "no source"));
         pollAfter(1);
         assertThat(batches).isEmpty();
-        assertThat(uploader.getError()).isEqualTo("no source");
 
         pollAfter(1000);
         uploader.addResult(WriteResult.forBatch(first, ""));
@@ -81,6 +80,23 @@ class WriteUploaderTest {
             }
         }
         assertThat(sentSeconds).containsExactly(1L, 13L, 35L, 77L);
+    }
+
+    @Test
+    void reportsTheBacklogAndOnlyAPersistentFailure() {
+        addWrite(1, 10);
+        while (uploader.getPersistentError().isEmpty() && nowMillis < 60_000) {
+            pollAfter(100);
+            Optional.ofNullable(batches.poll())
+                    .ifPresent(batch -> uploader.addResult(WriteResult.forBatch(batch, "no source")));
+        }
+        assertThat(nowMillis).isBetween(25_000L, 45_000L);
+        assertThat(uploader.getPendingCount()).isOne();
+
+        pollAfter(10_000);
+        answerBatch();
+        pollAfter(1);
+        assertThat(uploader.getPersistentError()).isEmpty();
     }
 
     @Test
@@ -181,6 +197,11 @@ class WriteUploaderTest {
         @Override
         public List<Long> listPendingNonces(int limit) {
             return pending.keySet().stream().limit(limit).toList();
+        }
+
+        @Override
+        public long countPendingWrites() {
+            return pending.size();
         }
 
         @Override

@@ -85,6 +85,15 @@ public final class SqlOutboxReader implements OutboxReader {
     }
 
     @Override
+    public long countPendingWrites() {
+        try {
+            return session.queryLong("SELECT count(*) FROM _slicerelay_outbox_pending");
+        } catch (SQLException e) {
+            throw convertError(e);
+        }
+    }
+
+    @Override
     public Optional<OfficeWrite> findWrite(long nonce) {
         try {
             return session.queryList(WRITE_QUERY, result -> readWrite(nonce, result), nonce).stream()
