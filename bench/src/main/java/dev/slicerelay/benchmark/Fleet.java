@@ -1,5 +1,7 @@
 package dev.slicerelay.benchmark;
 
+import dev.slicerelay.benchmark.deploy.EdgeHost;
+import dev.slicerelay.testkit.EdgeProcess;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.NodeControl;
 import dev.slicerelay.benchmark.deploy.OfficeHost;
@@ -36,6 +38,7 @@ final class Fleet {
     private enum Role {
         SOURCE,
         RELAY,
+        EDGE,
         OFFICES,
         LOAD
     }
@@ -52,7 +55,7 @@ final class Fleet {
     @Option(
             names = "--role",
             required = true,
-            description = "source, relay, offices, or load, which runs on the source's machine.")
+            description = "source, relay, edge, offices, or load, which runs on the source's machine.")
     private Role role;
 
     @Option(
@@ -71,10 +74,17 @@ final class Fleet {
     private List<String> relayAddresses;
 
     @Option(
+            names = "--edge-addresses",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Where the edges listen, in the order of their regions.")
+    private List<String> edgeAddresses = List.of();
+
+    @Option(
             names = "--office-machines",
             paramLabel = "N",
             description =
-                    "The number of machines with the role offices. Default: 8; 40 for large-fleet, and 50 for full-fleet.")
+                    "The number of machines with the role offices. Default: 8; 40 for large-fleet, and 50 for full-fleet and chain.")
     private int officeMachineCount;
 
     @Option(
@@ -97,7 +107,13 @@ final class Fleet {
         if (officeMachineCount == 0) {
             officeMachineCount = run.options().getProfile().getOfficeMachineCount();
         }
-        int machineCount = role == Role.RELAY ? relayAddresses.size() : officeMachineCount;
+        int machineCount = switch (role) {
+            case RELAY -> relayAddresses.size();
+            case EDGE -> edgeAddresses.size();
+            case SOURCE, OFFICES, LOAD -> officeMachineCount;
+        };
+        EdgeHost.Routes routes = new EdgeHost.Routes(
+                role == Role.SOURCE ? 0 : run.options().getRegionCount(), role == Role.SOURCE ? List.of() : edgeAddresses);
         if (index < 0 || index >= machineCount) {
             throw new IllegalArgumentException("--index " + index + " must be from 0 to " + (machineCount - 1));
         }
@@ -126,9 +142,11 @@ final class Fleet {
                     .getFirst();
             records.addRecord(
                     qualifyName("report"),
-                    role == Role.RELAY
-                            ? runRelay(run.options(), records, product, monitor)
-                            : runOffices(run, records, installation, product, monitor));
+                    switch (role) {
+                        case RELAY -> runRelay(run.options(), records, product, monitor);
+                        case EDGE -> runEdge(run.options(), records, routes, product, monitor);
+                        default -> runOffices(run, records, installation, routes, product, monitor);
+                    });
             return Optional.empty();
         } catch (Exception e) {
             records.addRecord(qualifyName("failure"), role + " " + index + ": " + e);
@@ -177,6 +195,20 @@ final class Fleet {
                 monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())), product.readWarnings());
     }
 
+    private MachineReport runEdge(
+            Options options, FleetRecords records, EdgeHost.Routes routes, Product product, UsageMonitor monitor)
+            throws Exception {
+        awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
+        ClockOffset offset = ClockOffset.measureOffset(product.getSource());
+        EdgeProcess edge = new EdgeHost(product, monitor, routes)
+                .startEdge(index, "0.0.0.0:" + getPort(edgeAddresses.get(index)), relayAddresses, getNodeDirectory(options));
+        awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
+        product.requireLiveNodes();
+        edge.stop();
+        return MachineReport.createReport(
+                monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())), product.readWarnings());
+    }
+
     private static void writePidFile(Options options, RelayHost relay) {
         FileTrees.writeText(
                 options.getOutputDirectory().resolve("relay.pid"),
@@ -187,6 +219,7 @@ final class Fleet {
         return switch (role) {
             case SOURCE, LOAD -> "source";
             case RELAY -> "relay-" + (index + 1);
+            case EDGE -> "edge-" + (index + 1);
             case OFFICES -> "offices-" + (index + 1);
         };
     }
@@ -219,7 +252,7 @@ final class Fleet {
     }
 
     private MachineReport runOffices(
-            Run run, FleetRecords records, Installation installation, Product product, UsageMonitor monitor)
+            Run run, FleetRecords records, Installation installation, EdgeHost.Routes routes, Product product, UsageMonitor monitor)
             throws Exception {
         List<Integer> offices = run.options().getRunningOffices().stream()
                 .filter(office -> office / run.options().getOfficeStride() % officeMachineCount == index)
@@ -227,7 +260,7 @@ final class Fleet {
         awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
         try (OfficeHost host = new OfficeHost(
-                run.options(), product, monitor, getNodeDirectory(run.options()), offices, installation.tokens())) {
+                run.options(), product, monitor, getNodeDirectory(run.options()), offices, installation.tokens(), routes)) {
             if (run.options().getLoadedOffices().containsAll(offices)) {
                 // One command on the source's machine waits for the whole fleet.
                 host.startOffices(offices, relayAddresses);
@@ -269,7 +302,7 @@ final class Fleet {
             records.addRecord(qualifyName("end"), end);
             LOG.info("Waiting for the machines to verify their offices and report");
             List<MachineReport> reports = new ArrayList<>(
-                    awaitRecords(records, "report", relayAddresses.size() + officeMachineCount, MachineReport.class));
+                    awaitRecords(records, "report", relayAddresses.size() + edgeAddresses.size() + officeMachineCount, MachineReport.class));
             reports.add(MachineReport.createReport(monitor, ClockOffset.SAME_MACHINE, List.of()));
             return reports;
         });

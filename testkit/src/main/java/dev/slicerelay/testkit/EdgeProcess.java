@@ -9,19 +9,19 @@ public final class EdgeProcess extends NodeProcess {
     private static final String TOKEN_FILE = "edge.token";
     private static final String DATA_DIRECTORY = "data";
 
-    private final int port;
+    private final String address;
     private final Path directory;
 
     /** Creates an edge that is not running yet, named after {@code directory}, which has its token and its data. */
     public EdgeProcess(
             Launcher launcher,
             List<String> parentAddresses,
-            int port,
+            String address,
             Path directory,
             Path logDirectory,
             List<String> options) {
         List<String> arguments = new ArrayList<>(
-                List.of("edge", "--relays", String.join(",", parentAddresses), "--listen", "127.0.0.1:" + port));
+                List.of("edge", "--relays", String.join(",", parentAddresses), "--listen", address));
         arguments.addAll(List.of(
                 "--token-file",
                 directory.resolve(TOKEN_FILE).toString(),
@@ -29,16 +29,16 @@ public final class EdgeProcess extends NodeProcess {
                 directory.resolve(DATA_DIRECTORY).toString()));
         arguments.addAll(options);
         super(String.valueOf(directory.getFileName()), launcher, arguments, logDirectory);
-        this.port = port;
+        this.address = address;
         this.directory = directory;
     }
 
     public String getAddress() {
-        return "127.0.0.1:" + port;
+        return address;
     }
 
     public int getPort() {
-        return port;
+        return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
     }
 
     public Path getTokenFile() {

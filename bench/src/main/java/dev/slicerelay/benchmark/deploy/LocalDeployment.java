@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The relays and offices of a run on one machine. */
+/** The relays, edges and offices of a run on one machine. */
 public final class LocalDeployment implements NodeControl, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalDeployment.class);
     private static final Duration SLOW_LINK_ONE_WAY_DELAY = Duration.ofMillis(20);
@@ -26,6 +26,9 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
     private final SourceHost sourceHost;
     private final List<Integer> processOffices;
     private final List<RelayHost> relays;
+    private final Path relayDirectory;
+    private final EdgeHost.Routes routes;
+    private final EdgeHost edgeHost;
     private final OfficeHost officeHost;
     private final List<TcpProxy> proxies = new ArrayList<>();
 
@@ -48,8 +51,15 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
                         "127.0.0.1:" + Ports.allocatePort(),
                         relayDirectory.resolve("relay-" + number)))
                 .toList();
+        this.relayDirectory = relayDirectory;
+        routes = new EdgeHost.Routes(
+                options.getRegionCount(),
+                IntStream.range(0, options.getRegionCount())
+                        .mapToObj(_ -> "127.0.0.1:" + Ports.allocatePort())
+                        .toList());
+        edgeHost = new EdgeHost(product, monitor, routes);
         officeHost = new OfficeHost(
-                options, product, monitor, officeDirectory, options.getRunningOffices(), product.createTokens(dataset));
+                options, product, monitor, officeDirectory, options.getRunningOffices(), product.createTokens(dataset), routes);
     }
 
     public Product getProduct() {
@@ -73,6 +83,9 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
                         Figures.measureSeconds(() -> Parallel.forEach(relays, relays.size(), RelayHost::startRelay)));
         times.set("relayAfterBuild", relays.getFirst().describeSize());
         LOG.info("The relays are ready: {}", times);
+        for (int index = 0; index < routes.edgeAddresses().size(); index++) {
+            edgeHost.startEdge(index, routes.edgeAddresses().get(index), getRelayAddresses(), relayDirectory);
+        }
         return times.put("firstLoadSeconds", officeHost.loadOffices(getRelayAddresses()));
     }
 
@@ -137,6 +150,9 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
     }
 
     private TcpProxy startProxy(int targetPort) {
+        if (routes.regionCount() > 0) {
+            throw new IllegalArgumentException("scenarios with slow or cut links require --regions 0");
+        }
         proxies.add(TcpProxy.start(targetPort));
         return proxies.getLast();
     }

@@ -42,6 +42,7 @@ public final class OfficeHost implements AutoCloseable {
     private final Options options;
     private final Product product;
     private final Path directory;
+    private final EdgeHost.Routes routes;
     private final List<Integer> offices;
     private final List<Integer> loadedOffices;
     private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
@@ -59,7 +60,9 @@ public final class OfficeHost implements AutoCloseable {
             UsageMonitor monitor,
             Path directory,
             List<Integer> offices,
-            List<String> tokens) {
+            List<String> tokens,
+            EdgeHost.Routes routes) {
+        this.routes = routes;
         this.options = options;
         this.product = product;
         this.directory = directory;
@@ -95,17 +98,18 @@ public final class OfficeHost implements AutoCloseable {
         Parallel.forEach(startedOffices, Parallel.CORE_COUNT, office -> {
             Path tokenFile = resolveFile(office, "office.token");
             Path deliveryLog = resolveFile(office, "deliveries.log");
+            List<String> parentAddresses = routes.findParents(office, relayAddresses);
             if (!processOffices.contains(office)) {
                 checksumClients.put(
                         office,
-                        new ChecksumClient(createChecksumDatabase(office), relayAddresses, tokenFile, deliveryLog));
+                        new ChecksumClient(createChecksumDatabase(office), parentAddresses, tokenFile, deliveryLog));
             } else {
                 OfficeProcess process = new OfficeProcess(
                         product.getLauncher(),
                         office.toString(),
                         getDatabase(office),
                         tokenFile,
-                        relayAddresses,
+                        parentAddresses,
                         product.getLogDirectory(),
                         List.of("--delivery-log", deliveryLog.toString()));
                 processes.put(office, product.startNode(process));

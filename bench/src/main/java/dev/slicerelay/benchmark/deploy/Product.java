@@ -55,13 +55,19 @@ public final class Product implements AutoCloseable {
     public double installCapture() throws Exception {
         // The launcher builds its checkout on first use.
         getLauncher().runCommand(List.of("--help")).requireSuccess();
+        if (options.getRegionCount() > 0) {
+            source.execute("UPDATE office SET region_id = 1 + id % " + options.getRegionCount());
+        }
         return Figures.measureSeconds(() -> installRules(Dataset.readRules()));
     }
 
     /** Passes {@code --allow-removal} only if the build asks for it, because older builds reject that option. */
     public void installRules(String rules) {
+        String officeRules = options.getRegionCount() > 0
+                ? rules.replace("offices: office", "offices: {table: office, region_column: region_id}")
+                : rules;
         String writeRules = options.getOfficeWriteRate() > 0 ? OfficeWriteMix.prepareSource(source) : "";
-        String file = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), rules + writeRules)
+        String file = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), officeRules + writeRules)
                 .toString();
         CommandResult result = runCommand("init", "--rules", file);
         if (result.exitStatus() == 2 && result.stderr().contains("--allow-removal")) {
@@ -153,7 +159,7 @@ public final class Product implements AutoCloseable {
                 node.getName(), new Launcher(Path.of(process.command().orElseThrow())), arguments, getLogDirectory()));
     }
 
-    void requireLiveNodes() {
+    public void requireLiveNodes() {
         for (NodeProcess node : nodes) {
             if (node.hasExitedUnexpectedly()) {
                 throw new IllegalStateException(

@@ -120,6 +120,32 @@ class BenchmarkTest {
     }
 
     @Test
+    void officesBehindEdgesReceiveAMoveAndSendTheirOrders() throws IOException {
+        int exitStatus = Benchmark.createCommandLine()
+                .setOut(new PrintWriter(new StringWriter()))
+                .execute(
+                        "smoke",
+                        "--relays=1",
+                        "--regions=2",
+                        "--offices=4",
+                        "--gainers=2",
+                        "--losers=1",
+                        "--moves=1",
+                        "--rate=200",
+                        "--office-write-rate=200",
+                        "--output-dir=" + outputDirectory);
+
+        assertThat(exitStatus).isZero();
+        JsonNode result = new ObjectMapper()
+                .readTree(outputDirectory.resolve("result.json").toFile());
+        assertThat(result.get("verifiedOfficeCount").asInt()).isEqualTo(4);
+        assertThat(result.at("/scenarios/peak/officeWrites/count").asLong()).isPositive();
+        assertThat(outputDirectory.resolve("logs/edge-2.log")).exists();
+        assertThat(result.at("/scenarios/reassignment/moves/0/gainers/rowWriteCount").asLong())
+                .isGreaterThan(2 * 3000);
+    }
+
+    @Test
     void unknownScenarioIsRefusedBeforeAnythingStarts() {
         StringWriter errors = new StringWriter();
 
