@@ -1,8 +1,7 @@
 package dev.slicerelay.benchmark;
 
-import dev.slicerelay.benchmark.deploy.EdgeHost;
-import dev.slicerelay.testkit.EdgeProcess;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.deploy.EdgeHost;
 import dev.slicerelay.benchmark.deploy.NodeControl;
 import dev.slicerelay.benchmark.deploy.OfficeHost;
 import dev.slicerelay.benchmark.deploy.Options;
@@ -16,6 +15,7 @@ import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Parallel;
 import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.EdgeProcess;
 import dev.slicerelay.testkit.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -113,7 +113,8 @@ final class Fleet {
             case SOURCE, OFFICES, LOAD -> officeMachineCount;
         };
         EdgeHost.Routes routes = new EdgeHost.Routes(
-                role == Role.SOURCE ? 0 : run.options().getRegionCount(), role == Role.SOURCE ? List.of() : edgeAddresses);
+                role == Role.SOURCE ? 0 : run.options().getRegionCount(),
+                role == Role.SOURCE ? List.of() : edgeAddresses);
         if (index < 0 || index >= machineCount) {
             throw new IllegalArgumentException("--index " + index + " must be from 0 to " + (machineCount - 1));
         }
@@ -201,7 +202,11 @@ final class Fleet {
         awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
         EdgeProcess edge = new EdgeHost(product, monitor, routes)
-                .startEdge(index, "0.0.0.0:" + getPort(edgeAddresses.get(index)), relayAddresses, getNodeDirectory(options));
+                .startEdge(
+                        index,
+                        "0.0.0.0:" + getPort(edgeAddresses.get(index)),
+                        relayAddresses,
+                        getNodeDirectory(options));
         awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
         product.requireLiveNodes();
         edge.stop();
@@ -252,7 +257,12 @@ final class Fleet {
     }
 
     private MachineReport runOffices(
-            Run run, FleetRecords records, Installation installation, EdgeHost.Routes routes, Product product, UsageMonitor monitor)
+            Run run,
+            FleetRecords records,
+            Installation installation,
+            EdgeHost.Routes routes,
+            Product product,
+            UsageMonitor monitor)
             throws Exception {
         List<Integer> offices = run.options().getRunningOffices().stream()
                 .filter(office -> office / run.options().getOfficeStride() % officeMachineCount == index)
@@ -260,7 +270,13 @@ final class Fleet {
         awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
         try (OfficeHost host = new OfficeHost(
-                run.options(), product, monitor, getNodeDirectory(run.options()), offices, installation.tokens(), routes)) {
+                run.options(),
+                product,
+                monitor,
+                getNodeDirectory(run.options()),
+                offices,
+                installation.tokens(),
+                routes)) {
             if (run.options().getLoadedOffices().containsAll(offices)) {
                 // One command on the source's machine waits for the whole fleet.
                 host.startOffices(offices, relayAddresses);
@@ -301,8 +317,11 @@ final class Fleet {
         return run.runScenarios(product, nodeControl, setup, end -> {
             records.addRecord(qualifyName("end"), end);
             LOG.info("Waiting for the machines to verify their offices and report");
-            List<MachineReport> reports = new ArrayList<>(
-                    awaitRecords(records, "report", relayAddresses.size() + edgeAddresses.size() + officeMachineCount, MachineReport.class));
+            List<MachineReport> reports = new ArrayList<>(awaitRecords(
+                    records,
+                    "report",
+                    relayAddresses.size() + edgeAddresses.size() + officeMachineCount,
+                    MachineReport.class));
             reports.add(MachineReport.createReport(monitor, ClockOffset.SAME_MACHINE, List.of()));
             return reports;
         });

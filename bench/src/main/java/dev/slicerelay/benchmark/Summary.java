@@ -46,6 +46,9 @@ final class Summary {
         } else if (figures.has("lag")) {
             addLag(name + " lag", figures.get("lag"));
             addLoad(figures);
+        } else if (figures.has("officeWrites")) {
+            lines.add(name + ":");
+            addLoad(figures);
         } else {
             lines.add(figures.propertyStream()
                     .filter(field -> field.getValue().isNumber())
@@ -145,7 +148,8 @@ final class Summary {
                         role.getKey(),
                         role.getValue().path("cores").asDouble()))
                 .collect(Collectors.joining(", "));
-        addLine("  cores: " + cores + "; %s changes/s", figures.path("traffic"), "achievedChangesPerSecond");
+        JsonNode changeRate = figures.at("/traffic/achievedChangesPerSecond");
+        lines.add("  cores: " + cores + (changeRate.isMissingNode() ? "" : "; " + changeRate + " changes/s"));
         addLocalWrites("  local writes", figures);
         addLine(
                 "  office writes: %s rows/s, decided after median %s s, p99 %s s, maximum %s s; rejected %s",

@@ -20,8 +20,8 @@ public final class EdgeProcess extends NodeProcess {
             Path directory,
             Path logDirectory,
             List<String> options) {
-        List<String> arguments = new ArrayList<>(
-                List.of("edge", "--relays", String.join(",", parentAddresses), "--listen", address));
+        List<String> arguments =
+                new ArrayList<>(List.of("edge", "--relays", String.join(",", parentAddresses), "--listen", address));
         arguments.addAll(List.of(
                 "--token-file",
                 directory.resolve(TOKEN_FILE).toString(),

@@ -167,7 +167,12 @@ public final class LocalCluster implements AutoCloseable {
     public synchronized EdgeProcess startEdge(String token, List<String> parentAddresses, String... options) {
         Path edgeDirectory = FileTrees.createDirectory(directory.resolve("edge-" + (edges.size() + 1)));
         EdgeProcess edge = new EdgeProcess(
-                launcher, parentAddresses, "127.0.0.1:" + Ports.allocatePort(), edgeDirectory, logDirectory, List.of(options));
+                launcher,
+                parentAddresses,
+                "127.0.0.1:" + Ports.allocatePort(),
+                edgeDirectory,
+                logDirectory,
+                List.of(options));
         FileTrees.writeText(edge.getTokenFile(), token);
         edges.add(edge);
         edge.start();

@@ -18,7 +18,9 @@ public final class EdgeHost {
     /** The addresses of all edges, in the order of their regions. There are none if {@code regionCount} is 0. */
     public record Routes(int regionCount, List<String> edgeAddresses) {
         public Routes {
-            if (regionCount == 0 ? !edgeAddresses.isEmpty() : edgeAddresses.isEmpty() || edgeAddresses.size() % regionCount != 0) {
+            if (regionCount == 0
+                    ? !edgeAddresses.isEmpty()
+                    : edgeAddresses.isEmpty() || edgeAddresses.size() % regionCount != 0) {
                 throw new IllegalArgumentException("--edge-addresses has " + edgeAddresses.size()
                         + " addresses, which must be the same positive number for each of --regions " + regionCount);
             }

@@ -59,7 +59,13 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
                         .toList());
         edgeHost = new EdgeHost(product, monitor, routes);
         officeHost = new OfficeHost(
-                options, product, monitor, officeDirectory, options.getRunningOffices(), product.createTokens(dataset), routes);
+                options,
+                product,
+                monitor,
+                officeDirectory,
+                options.getRunningOffices(),
+                product.createTokens(dataset),
+                routes);
     }
 
     public Product getProduct() {

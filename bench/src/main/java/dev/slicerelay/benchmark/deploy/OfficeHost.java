@@ -207,8 +207,9 @@ public final class OfficeHost implements AutoCloseable {
     private void startOutboxWriter(int office) throws SQLException {
         if (!outboxWriters.containsKey(office)) {
             Database database = getDatabase(office);
-            OfficeWriteMix mix = new OfficeWriteMix(
-                    options.createScale(), office, database, options.getProcessOffices(), options.getOfficeWriteRate());
+            int rowRate = options.getOfficeWriteRate() > 0 ? options.getOfficeWriteRate() : options.getChangeRate();
+            OfficeWriteMix mix =
+                    new OfficeWriteMix(options.createScale(), office, database, options.getProcessOffices(), rowRate);
             outboxWriters.put(office, new OutboxWriter(database, mix, outboxWrites::add));
         }
     }

@@ -34,10 +34,12 @@ public final class Product implements AutoCloseable {
     private final Options options;
     private final Database source;
     private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
+    private boolean permitsWrites;
 
     public Product(Options options, Database source) {
         this.options = options;
         this.source = source;
+        permitsWrites = options.getOfficeWriteRate() > 0;
     }
 
     public Database getSource() {
@@ -61,12 +63,18 @@ public final class Product implements AutoCloseable {
         return Figures.measureSeconds(() -> installRules(Dataset.readRules()));
     }
 
+    /** Adds the rules for office writes to Finvale's, and to all that are installed later. */
+    public void permitWrites() {
+        permitsWrites = true;
+        installRules(Dataset.readRules());
+    }
+
     /** Passes {@code --allow-removal} only if the build asks for it, because older builds reject that option. */
     public void installRules(String rules) {
         String officeRules = options.getRegionCount() > 0
                 ? rules.replace("offices: office", "offices: {table: office, region_column: region_id}")
                 : rules;
-        String writeRules = options.getOfficeWriteRate() > 0 ? OfficeWriteMix.prepareSource(source) : "";
+        String writeRules = permitsWrites ? OfficeWriteMix.prepareSource(source) : "";
         String file = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), officeRules + writeRules)
                 .toString();
         CommandResult result = runCommand("init", "--rules", file);

@@ -35,6 +35,23 @@ final class LoadScenarios {
         return runLoad(workload, 1, "single-row");
     }
 
+    /** Offices make all changes, and head office none. */
+    static Scenario.Evaluation runOfficeWrites(Workload workload) throws Exception {
+        List<Integer> offices = workload.getOptions().getProcessOffices();
+        workload.getProduct().permitWrites();
+        workload.drainDeliveries();
+        workload.getNodeControl().applyAction(NodeControl.Action.START_OUTBOX_WRITER, offices);
+        workload.sleepForFraction(1 / 3.0);
+        Interval interval = workload.sleepForFraction(1);
+        workload.getNodeControl().applyAction(NodeControl.Action.STOP_OUTBOX_WRITER, offices);
+        return observations -> {
+            ObjectNode figures = Figures.createObject();
+            figures.set(
+                    "officeWrites", observations.measureOutboxWrites(interval).toJson());
+            return figures.set("usage", observations.describeUsage(interval));
+        };
+    }
+
     static Scenario.Evaluation runWithSourceLatency(Workload workload) throws Exception {
         workload.getDeployment().delaySource(SOURCE_ROUND_TRIP);
         workload.drainDeliveries();

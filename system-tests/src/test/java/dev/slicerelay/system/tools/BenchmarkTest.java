@@ -141,7 +141,8 @@ class BenchmarkTest {
         assertThat(result.get("verifiedOfficeCount").asInt()).isEqualTo(4);
         assertThat(result.at("/scenarios/peak/officeWrites/count").asLong()).isPositive();
         assertThat(outputDirectory.resolve("logs/edge-2.log")).exists();
-        assertThat(result.at("/scenarios/reassignment/moves/0/gainers/rowWriteCount").asLong())
+        assertThat(result.at("/scenarios/reassignment/moves/0/gainers/rowWriteCount")
+                        .asLong())
                 .isGreaterThan(2 * 3000);
     }
 
