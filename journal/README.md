@@ -32,6 +32,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Speed of the store and the closure](store.md)
 - [A parallel build and closure](parallel-closure.md)
 - [A store of packed blocks and packed arrays](packed-store.md)
+- [The closure of a list's move](list-move-closure.md)
 - [A relay's backlog: read ahead, and keep every horizon](journal-backlog.md)
 - [A relay's memory](relay-memory.md)
 - [A ledger with no state per office](ledger.md)

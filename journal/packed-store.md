@@ -95,3 +95,58 @@ takes 19–23 s against 12 s. So the build and a backlog are slower, and both sp
   sorting 9%. Sharing the encoded chunks of price lists would save about 6% by calculation, and nothing under load, so it was not built.
 - In a backlog, the writer thread waits for memory. A packed element is two dependent loads where a plain one was one, and packing and
   installing blocks take another tenth of its time. [journal-backlog.md](journal-backlog.md) has the earlier attempts to divide that thread's work.
+
+## A second pass
+
+These figures are from `StoreBenchmark` on four cores of a machine with a load of 10 to 150, with 386 million rows unless stated.
+
+### First loads
+
+| CPU-seconds for 5.3 and 5.6 million rows, alternating, without TLS | Runs |
+|---|---|
+| Before | 3.09, 3.12; 2.57, 2.66; 2.51, 2.65 |
+| After | 1.45, 1.49; 1.89, 1.93 |
+
+The aim of 1.5 is met in the better run only. The changes were measured together; the profile gives their shares.
+
+- **Spans.** The rows of a block pass through the plan and the sort as one address and a mask. The sort fell from 0.33–0.39 s to 0.09–0.12 s. What is left of it is reading each block for its keys.
+- **Encoding** reuses its buffers, writes byte planes in a loop that the compiler vectorizes, and gives planes that look random to zstd's fastest level. It fell from 1.4–1.5 s to 0.9–1.3 s. The chunks are 0.5 to 0.8% larger.
+- zstd is now a quarter of a load, reading and verifying blocks a fifth, and the scan a fifth.
+- **Sharing chunks among offices was not built.** Products, kinds and brands are about half of the rows and all of the text, and each office has its own selection of each block. At peak, the most popular list
+  gets some 170 updates a second by calculation, so none of its chunks would last until a relay's next load.
+
+### Build
+
+Edges, child lists and inherited sets are now written a packed page at a time, integer keys are looked up without an image, and the multisets' counting sort is prefetched.
+With 39 million rows the closure took 34 CPU-seconds in one run, against 36 and 48 in two earlier ones. The unchanged load before it took 57, 51 and 55. These runs did not alternate, and 0.3.0 was not run again, so parity with it is not shown.
+
+### A mass return
+
+After 1.4 million changes, a catch-up of 40,000 rows took 0.31–0.39 s, two thirds of it in the scan. Catch-ups now share the inverted sets of first loads, and then take 0.18–0.24 s. Building those takes 6 s once, so it
+starts at the 24th scan. A catch-up also skips the rows of segments that were complete before its horizon; that gain was not measured alone. Each office still walks the changed pages that
+may have its rows, so a return without any scan for each office is missed. It would need the changed rows of the gap as one shared change set.
+
+### A cold page cache
+
+The method was eviction, and not a memory limit: another process called `process_madvise(MADV_PAGEOUT)` and `posix_fadvise(POSIX_FADV_DONTNEED)` on the image files five times a second. The device's read-ahead was 8 MiB.
+
+| Case | Cached | Result |
+|---|---|---|
+| A real relay with 2.2 million wide rows, uuid keys and 2,000 random updates a second; the office was exact | All | Longest lag 0.33 s |
+| The same, two runs of 10 s | At most 6.3% and 4.7% | **1.00 s and 0.48 s**, with 20 kB read for each update |
+| The store alone, in batches of 120 changes of the peak mix | 0.1% | Median 8.6 ms, p99 42 ms, 11,700 changes/s |
+| The same, requesting a group's rows together while the last group has waited for the disk | 0.15% | 8.3 ms, 49 ms, 14,200 changes/s; one run each |
+
+So the aim of 1 s is just met at that rate, but a wholly cold store has no margin at the peak rate of 12,000. A batch's writes beyond the first 65,536 still read their rows under the write lock. Reading them
+ahead would not help with a small cache, which would evict them again; their comparisons would have to be kept, at about 200 bytes of heap each.
+
+### uuid keys
+
+With 39 million rows and a tenth of the changes between two checkpoints, which are the proportions of 400 million, the disk took 68 bytes a row after the build, 85.0 after the equivalent of 14 million changes, and 93.5 after twice
+that. **The aim of 85 is missed** under lasting load. The last figure is 48 of blocks, 16 of records and garbage, 21 of pages and 9 of shadow pages. A garbage limit of a tenth would save about 5 by calculation, for nearly twice the copying, and was not tried.
+
+### A backlog
+
+A relay applies each horizon of about 250 records by itself. The store alone takes 3.1 ms for such a batch, or 64,000 changes/s, and reaches 75,000 in batches of 12,000. **The aim of 300,000 is missed**, and the plan for it was wrong: packing
+pages, installing blocks and all other maintenance are 9% of the writer's time. The stages are 33%, reading the old rows 18%, the change set 14%, linking 12% and storing images 11%, and about two fifths of all that waits for memory. A pipeline that took reading, the change set and
+maintenance off the writer would gain at most 1.7 times, and was not built. The aim needs the stages and the links of one small batch on four cores, or merged horizons; [journal-backlog.md](journal-backlog.md) has the failures of both.

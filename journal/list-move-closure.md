@@ -1,0 +1,62 @@
+# The closure of a list's move
+
+## Problem
+
+No byte of a move leaves a relay before its closure and change set are complete, and every live change waits behind them. With 39 million
+rows that took 0.6 to 0.85 s, and the profile blamed set interning. At full size that was wrong. A relay of 8 cores with 400 million rows
+took 1.1 s and 7 CPU-seconds, and interning was 4% of a profile. The aim was 0.15 s on 8 cores, or 1.2 CPU-seconds. **It is missed.**
+
+## Method
+
+`StoreBenchmark` with 386 million rows and 1,500 offices, on four cores of a 32-core virtual machine whose load was 10 to 150. Equal code
+varied by up to 60%, so only adjacent runs compare. A process's first move takes 12 to 16 CPU-seconds in either version, because the benchmark has not warmed the
+compiler, and is left out below. Every version gave change sets of the same sizes; the property tests compare the rows.
+
+## Where the time goes
+
+A move changes 300,000 products. They belong to about 470,000 kinds and brands, with 13 products each. Each of those was the union of all its
+products' bitmaps, of 200 bytes each and scattered over 1 GB. Loops that only wait for memory were 40% of the samples.
+
+| A C loop over 1.2 GB, ns for each object | One cache line | Four adjacent lines | Sixteen |
+|---|---|---|---|
+| One thread | 44–54 | 77–110 | 206–250 |
+| One thread, huge pages | 13–22 | 55–63 | 169–202 |
+| Each of four threads | 63–73 | 146–162 | 260–467 |
+
+A dependent load takes 455 ns. By a count of the structures, a move touches 8 million scattered objects even after the change below. At 150 ns each, that alone is
+the 1.2 CPU-seconds of the aim.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **Derive a parent's set from its children's changes** (`SetUpdater`) | Kept. See below. |
+| Memoize transitions of equal sets | Kept only for the change that all products share: each list is projected onto the lost offices once. The products' own sets all differ. |
+| Exact counters for every kind and brand | Not built. They would replace the search, which is 30% of a move, but add 1.5 bytes a row of memory and up to 3 of disk by calculation. The disk has 5 to spare, less its garbage. |
+| A second bitmap, of the offices that at least two children have | Not built. By calculation it saves 20% for 0.4 bytes a row. It is the next thing to try. |
+| Transparent huge pages ([patch](patches/huge-pages.patch)) | Rejected. Alternating runs: 3.4–5.1 CPU-seconds with, 3.6–4.8 without. Simultaneous runs: 5 to 27% less. But a restart took 3.3–3.6 s in place of 1.4–1.7. |
+| With 20,000 offices, prefetch the parts of unions and skip the check of their weight ([patch](patches/union-prefetch.patch)) | Rejected: 3.4–8.3 s against 2.7–3.5 s, one run each, with the same shares in the profile. |
+| Union or bitmap for each set | Not built. With 1,500 offices, a sibling would then cost a read of 24 parts in place of one bitmap. |
+
+A parent now gains what a child has gained, and searches its other children only for the offices that a child has lost. The guess was that
+the search would end after four or five of 13 children. It takes 8.6, counting the moves' reversals, which lose more offices. It reads 3.2 lines of each.
+
+| CPU-seconds of later moves | Before | After |
+|---|---|---|
+| Ten minutes apart, at a load of 10 to 35 | 5.5–6.3 | 3.6–4.8 |
+| Alternating, at a load of 60 to 150; all but the last run followed nine first loads | 5.5, 6.7; 6.5, 7.3; 7.7, 7.6 | 6.3, 6.0; 6.0, 5.9; 5.8, 5.2 |
+| One more pair, at a load of 24 to 60 | 7.3, 7.7 | 6.3, 5.9 |
+
+So the gain is about a fifth.
+What remains is the search (30%), the change set (17%), the children's differences (11%), the multisets (13%), and nothing else above 5%.
+
+With 20,000 offices, sets are unions and none of this applies. A move still takes 2.7 to 3.5 s on four cores with 20 million rows: 40% compares unions, and 20% updates the counters of large parents.
+
+## A move during a checkpoint
+
+This cost more than the closure. A checkpoint is copy-on-write, and a move changes most pages of the sets and multisets. So its workers
+copied each page that the checkpoint had not reached, under one monitor. Peak load makes most of those pages dirty in each minute.
+
+A batch that needs more than 4,096 copies now cancels a periodic checkpoint, at most twice in a row. With a checkpoint started just before it, in adjacent runs, a move took
+**9.1 and 6.5 s** if the checkpoint continued, and **2.8 s** if it yielded. That is one sample, and a third move, whose checkpoint could not yield, took 4.8 s. The cost is that a crash may replay up to three
+intervals of the journal in place of one. Writing the pages without a copy would need a redo log, which the journal is not for the key graph.
