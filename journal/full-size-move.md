@@ -105,3 +105,8 @@ Commit bfc15040 ran `peak,reassignment,peak`. The source also logged slow statem
 - **The two slowest moves had needless failovers.** 514 and 146 offices left a relay that was not ready, and were planned again elsewhere.
 - **The workload saturates the source, not the relays**, which cost it 0.45 of 8 cores. The run queue was 50 to 100 while the cache was cold. The disk leaves room for only 2 GB of WAL, so a
   checkpoint starts every 15 to 30 s. A journal read spent 65% of its samples waiting for pages that descheduled writers had locked, and took up to 0.5 s. The settings stay, since 0.3.0 had the same.
+
+## The fleet again
+
+The closure, the transfers' order, the merge and the first load have changed since. Only `full-fleet` can show which stage is now the longest, whether the first load
+reaches 300 s, whether the lag at peak load is back below that of 0.3.0, what a move takes behind an uplink of 1 Gbit/s, and whether the source decides 12,000 row writes a second.
