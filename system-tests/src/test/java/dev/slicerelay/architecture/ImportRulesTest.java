@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class ImportRulesTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("dev.slicerelay");
 
     @Test

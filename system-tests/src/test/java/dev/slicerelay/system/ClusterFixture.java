@@ -226,7 +226,8 @@ public final class ClusterFixture implements AfterTestExecutionCallback, AfterEa
         }
     }
 
-    private static boolean hasFailed(ExtensionContext context) {
+    /** Returns whether the test has failed, and not merely been skipped. */
+    public static boolean hasFailed(ExtensionContext context) {
         return context.getExecutionException()
                 .filter(failure -> !(failure instanceof TestAbortedException))
                 .isPresent();
@@ -244,6 +245,9 @@ public final class ClusterFixture implements AfterTestExecutionCallback, AfterEa
                         .violations());
             }
             problems.addAll(cluster.findNodeFailures(allowedWarnings));
+            if (OptionalPrograms.isSkippedWithoutTag(context)) {
+                problems.add("A test that needs an optional program must have @Tag(\"optional\"), or CI never runs it");
+            }
             if (!problems.isEmpty() || hasFailed(context)) {
                 throw new AssertionError(String.join("\n", problems) + diagnosticsLine + cluster.formatLogTails());
             }

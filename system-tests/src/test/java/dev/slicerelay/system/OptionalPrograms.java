@@ -7,10 +7,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.opentest4j.TestAbortedException;
 
 /** Locates the programs that some tests need and the build does not supply. */
 public final class OptionalPrograms {
+    private static final String SKIP_SUFFIX = " is not installed";
+
     private OptionalPrograms() {}
+
+    static boolean isSkippedWithoutTag(ExtensionContext context) {
+        return !context.getTags().contains("optional")
+                && context.getExecutionException()
+                        .filter(failure -> failure instanceof TestAbortedException
+                                && String.valueOf(failure.getMessage()).endsWith(SKIP_SUFFIX))
+                        .isPresent();
+    }
 
     /** Returns the path of the program {@code name}, or skips the test. */
     public static String findProgram(String name) {
@@ -19,7 +31,7 @@ public final class OptionalPrograms {
                 .filter(Files::isExecutable)
                 .map(Path::toString)
                 .findFirst()
-                .orElseGet(() -> Assumptions.abort(name + " is not installed"));
+                .orElseGet(() -> Assumptions.abort(name + SKIP_SUFFIX));
     }
 
     /** Runs the PostgreSQL client program {@code name} against {@code database}. */

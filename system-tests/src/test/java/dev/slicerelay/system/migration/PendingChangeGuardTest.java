@@ -16,12 +16,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What offices must not receive while a change of the rules or the schema is pending or incomplete. */
+@Tag("optional")
 final class PendingChangeGuardTest {
     private static final String RULES = "offices: branch\nrules:\n  - {table: customer, office_column: branch_id}\n";
     private static final String DROP_KEY =

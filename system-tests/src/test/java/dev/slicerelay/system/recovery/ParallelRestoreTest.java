@@ -21,11 +21,13 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code pg_restore --jobs} loads tables in any order. Two runs with lists reproduce one order, beside a running relay. */
+@Tag("optional")
 class ParallelRestoreTest {
     @RegisterExtension
     final RestoreFixture fixture = new RestoreFixture();

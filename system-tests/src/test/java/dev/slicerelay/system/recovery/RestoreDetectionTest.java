@@ -19,6 +19,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Which changes of the catalog wait for an operator, because a restore whose dump lacks the schema {@code slicerelay} makes them too. No relay
  * runs, so each test decides when the catalog is read.
  */
+@Tag("optional")
 class RestoreDetectionTest {
     private static final String DROP_KEY = "ALTER TABLE customer DROP CONSTRAINT list_key;";
     private static final String DECLARATION = "run \"slicerelay declare migration\"";

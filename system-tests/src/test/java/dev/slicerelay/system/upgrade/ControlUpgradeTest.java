@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,6 +158,7 @@ class ControlUpgradeTest {
     }
 
     @Test
+    @Tag("optional")
     void relayReturnsItsLogToADumpOfThePreviousFormat(@TempDir Path directory) {
         fleet.allowWarning(
                 "revoked|accept-history|Capture is blocked|Cannot read the credentials|" + FaultWarnings.LOST_DATABASE);

@@ -1,5 +1,6 @@
 package dev.slicerelay.system.upgrade;
 
+import dev.slicerelay.system.ClusterFixture;
 import dev.slicerelay.testkit.AllowedWarnings;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.DatabaseKind;
@@ -134,7 +135,7 @@ final class MixedFleet implements AfterEachCallback {
         }
         scriptsByNode.keySet().forEach(NodeProcess::kill);
         relays.forEach(relay -> Ports.releasePort(relay.getPort()));
-        if (!problems.isEmpty() || context.getExecutionException().isPresent()) {
+        if (!problems.isEmpty() || ClusterFixture.hasFailed(context)) {
             scriptsByNode.keySet().forEach(node -> problems.add("--- " + node.getName() + "\n" + node.readLog()));
             throw new AssertionError(String.join("\n", problems));
         }

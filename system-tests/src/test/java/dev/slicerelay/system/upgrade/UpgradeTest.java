@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +100,7 @@ class UpgradeTest {
     }
 
     @Test
+    @Tag("optional")
     void dryRunListsRowsLostByDumpOfFirstRelease(@TempDir Path directory) throws IOException {
         Launcher release = new Launcher(Releases.buildRelease("0a2237c"));
         OwnedSource owned = OwnedSource.create(PostgresServer.getShared());
