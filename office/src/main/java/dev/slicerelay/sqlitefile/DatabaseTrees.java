@@ -21,16 +21,32 @@ public final class DatabaseTrees {
 
     private final PageStore pages;
     private final TreeWalker walker;
-    private final RecordReader schemaRow = new RecordReader();
+    
     private final Map<Integer, TreeWalker.TreePages> largeTrees = new HashMap<>();
 
-    /** Walks the b-trees. */
-    DatabaseTrees(PageStore pages) throws IOException {
-        this.pages = pages;
-        walker = new TreeWalker(pages, true);
-        TreePage page = new TreePage(new PayloadStore(pages, KeyOrder.ROWID), new CellComparator(KeyOrder.ROWID));
-        walkSchemaPage(page, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0);
-    }
+    private interface RootVisitor { void acceptRoot(int rootPageNumber) throws IOException; }
+
+/** Walks the b-trees. */
+DatabaseTrees(PageStore pages) throws IOException {
+this.pages = pages;
+walker = new TreeWalker(pages, true);
+visitRoots(pages, walker, root -> {
+TreeWalker.TreePages treePages = walker.walkTree(root);
+if (treePages.leaves().cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) { largeTrees.put(root, treePages); }
+});
+}
+
+/** Starts to read the pages that a walk needs, in a fraction of its CPU time. */
+public static void prefetchTrees(PageSource source) throws IOException {
+PageStore pages = new PageStore(source);
+TreeWalker walker = new TreeWalker(pages, true);
+visitRoots(pages, walker, walker::prefetchTree);
+}
+
+private static void visitRoots(PageStore pages, TreeWalker walker, RootVisitor visitor) throws IOException {
+TreePage page = new TreePage(new PayloadStore(pages, KeyOrder.ROWID), new CellComparator(KeyOrder.ROWID));
+walkSchemaPage(page, walker, visitor, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0);
+}
 
     /** Returns the leaves of each large b-tree by its root. */
     public static Map<Integer, BitSet> listLargeTrees(PageSource source) throws IOException {
@@ -70,24 +86,21 @@ public final class DatabaseTrees {
         return groups;
     }
 
-    private void walkSchemaPage(TreePage page, int pageNumber, int depth) throws IOException {
+    private static void walkSchemaPage(TreePage page, TreeWalker walker, RootVisitor visitor, int pageNumber, int depth) throws IOException {
         walker.addReference(pageNumber, depth);
         page.loadPage(pageNumber, depth == 0);
         if (!page.isLeaf) {
             for (int child : Arrays.copyOf(page.children, page.count + 1)) {
-                walkSchemaPage(page, child, depth + 1);
+                walkSchemaPage(page, walker, visitor, child, depth + 1);
             }
             return;
-        }
-        for (int index = 0; index < page.count; index++) {
+}
+RecordReader schemaRow = new RecordReader();
+for (int index = 0; index < page.count; index++) {
             page.wrapKey(index, schemaRow, ROOT_PAGE_FIELD + 1);
             // Views, triggers and virtual tables have no b-tree.
             if (schemaRow.isInteger(ROOT_PAGE_FIELD) && schemaRow.getInteger(ROOT_PAGE_FIELD) != 0) {
-                int root = Math.clamp(schemaRow.getInteger(ROOT_PAGE_FIELD), 0, Integer.MAX_VALUE);
-                TreeWalker.TreePages treePages = walker.walkTree(root);
-                if (treePages.leaves().cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) {
-                    largeTrees.put(root, treePages);
-                }
+                visitor.acceptRoot(Math.clamp(schemaRow.getInteger(ROOT_PAGE_FIELD), 0, Integer.MAX_VALUE));
             }
         }
     }

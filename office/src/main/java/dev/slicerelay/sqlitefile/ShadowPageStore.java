@@ -30,7 +30,10 @@ final class ShadowPageStore extends PageStore {
     private int[] overflowOwners = new int[0];
 
     private int overflowOwner;
-    private PageStore base;
+    /** The keys of {@link #claimedTrees}, and a superset of those of {@link #heldPages}. Looking up every page in the maps is slower. */
+private final BitSet mappedPages = new BitSet();
+
+private PageStore base;
     private boolean isLocked;
 
     ShadowPageStore(PageStore base, ShadowAllocator allocator, ShadowFile file) {
@@ -56,12 +59,13 @@ final class ShadowPageStore extends PageStore {
     @Override
     void claimTree(int rootPageNumber, KeyOrder order) {
         claimedTrees.put(rootPageNumber, order);
+mappedPages.set(rootPageNumber);
     }
 
     @Override
     void readPage(int pageNumber, byte[] target) throws IOException {
         checkReference(pageNumber);
-        byte[] held = heldPages.get(pageNumber);
+        byte[] held = mappedPages.get(pageNumber) ? heldPages.get(pageNumber) : null;
         if (held != null) {
             System.arraycopy(held, 0, target, 0, pageSize);
         } else if (privatePages.get(pageNumber)) {
@@ -73,12 +77,13 @@ final class ShadowPageStore extends PageStore {
 
     @Override
     void storePage(int pageNumber, byte[] content) throws IOException {
-        boolean isRoot = claimedTrees.containsKey(pageNumber);
+        boolean isRoot = mappedPages.get(pageNumber) && claimedTrees.containsKey(pageNumber);
         if (!isRoot && !privatePages.get(pageNumber)) {
             throw new IllegalStateException("page " + pageNumber + " is shared with the base");
         }
         if (isRoot || isLocked) {
-            heldPages.put(pageNumber, Arrays.copyOf(content, pageSize));
+            mappedPages.set(pageNumber);
+heldPages.put(pageNumber, Arrays.copyOf(content, pageSize));
         } else {
             file.writePage(pageNumber, content, classifyPage(content[0]));
         }

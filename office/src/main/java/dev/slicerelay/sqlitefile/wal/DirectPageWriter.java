@@ -36,7 +36,7 @@ public final class DirectPageWriter implements ShadowWriter {
     /** The source of the last direct write. */
     private @Nullable ByteBuffer directBuffer;
 
-    private int maxDirectBytes = CACHED_RUN_BYTES;
+    
 
     private ReadAheadFile reader;
     private boolean isReaderStale;
@@ -129,7 +129,7 @@ public final class DirectPageWriter implements ShadowWriter {
         run.buffer.put(index, content, 0, pageSize);
         lastPageNumber = Math.max(lastPageNumber, pageNumber);
         if (run.isDirect
-                ? index + pageSize >= maxDirectBytes
+                ? index + pageSize >= BufferPool.WINDOW_BYTES
                 : ((long) pageNumber * pageSize & (CACHED_RUN_BYTES - 1)) == 0) {
             flushRun(run);
         }
@@ -169,8 +169,7 @@ public final class DirectPageWriter implements ShadowWriter {
                 file.awaitWriteback(offset, bytes.capacity());
             }
         }));
-        maxDirectBytes = Integer.highestOneBit(
-                Math.clamp(source.getBudget().getByteCount(), CACHED_RUN_BYTES, BufferPool.WINDOW_BYTES));
+        
     }
 
     private void releaseDirectBuffer() {

@@ -14,6 +14,9 @@ final class PageStream {
     private static final Logger LOG = LoggerFactory.getLogger(PageStream.class);
     private static final int FIRST_WINDOW_BYTES = 256 * 1024;
 
+/** Testing an uncached window costs another disk request, so the result stands for this many. */
+private static final int WINDOWS_PER_TEST = 8;
+
     /** The pages must not change until {@link #close}. */
     final BitSet pages;
 
@@ -23,7 +26,10 @@ final class PageStream {
     private final DiskSpeed speed;
     private final int pageSize;
     private int windowBytes = FIRST_WINDOW_BYTES;
-    private Window current = new Window();
+    /** The next windows that count as uncached. Only the reading thread uses it. */
+private int untestedCount;
+
+private Window current = new Window();
     private Window next = new Window();
 
     private static final class Window {
@@ -86,8 +92,7 @@ final class PageStream {
         if (current.directNanos > 0) {
             speed.recordRead(current.byteCount, current.directNanos, budget.getMergeCount());
         }
-        windowBytes = Math.clamp(
-                budget.getByteCount(), FIRST_WINDOW_BYTES, Math.min(2 * windowBytes, BufferPool.WINDOW_BYTES));
+        windowBytes = BufferPool.WINDOW_BYTES;
         requestWindow((int) (current.endOffset / pageSize) + 1);
         return true;
     }
@@ -107,12 +112,21 @@ final class PageStream {
         thread.startAction(() -> readWindow(window));
     }
 
-    private void readWindow(Window window) {
+    private boolean isCached(Window window) {
+if (untestedCount > 0) {
+untestedCount--;
+return false;
+}
+boolean isCached = file.isCached(window.startOffset);
+untestedCount = isCached ? 0 : WINDOWS_PER_TEST - 1;
+return isCached;
+}
+
+private void readWindow(Window window) {
         int length = (int) (window.endOffset - window.startOffset);
         try {
             long startNanos = System.nanoTime();
-            int count = file.isCached(window.startOffset)
-                    ? -1
+            int count = isCached(window) ? -1
                     : file.tryReadDirect(window.startOffset, window.buffer, length);
             window.directNanos = count > 0 ? System.nanoTime() - startNanos : 0;
             window.byteCount = count >= 0 ? count : file.readBytes(window.startOffset, window.buffer, length);

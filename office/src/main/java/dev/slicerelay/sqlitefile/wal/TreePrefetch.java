@@ -61,12 +61,13 @@ public final class TreePrefetch {
 
     private void readTrees(List<Integer> rootPageNumbers, long maxByteCount) throws IOException {
         Source source = new Source();
-        Map<Integer, BitSet> trees = DatabaseTrees.listLargeTrees(source);
+        DatabaseTrees.prefetchTrees(source);
         file.endMerge();
         stop.copy()
                 .completeOnTimeout(true, LEAF_DELAY_MILLIS, TimeUnit.MILLISECONDS)
                 .join();
-        int pageSize = version.getPageSize();
+Map<Integer, BitSet> trees = DatabaseTrees.listLargeTrees(source);
+int pageSize = version.getPageSize();
         byte[] page = new byte[pageSize];
         long remainingBytes = maxByteCount;
         for (int root : rootPageNumbers) {
