@@ -40,7 +40,7 @@ A merge's kernel time fell from 480–520 to 150–170 ms. On the slow disk of 5
 |---|---|---|---|
 | Page cache | 7.9 | 7.4 | 115; 233 |
 | `O_DIRECT` | 9.7, 10.1 | 10.4, 10.7 | 145; 470 |
-| `O_DIRECT` until three reads were below 100 MB/s | SLOW_GAIN | SLOW_LOSS | 117; 224 |
+| `O_DIRECT` until three reads were below 60 MB/s | 8.1 | not timed | 117; 224 |
 
 The check of foreign keys reads an index a second time, which the cache had hidden. On a fast disk that is now 24 MB more for a gain, and 58 MB for a loss.
 
@@ -52,8 +52,6 @@ The check of foreign keys reads an index a second time, which the cache had hidd
 | The walk marks children in words, and checks a level at once. The prefetch only requests the lowest interior level. | About 100 to 30 ms |
 | 12 turns for merges on 4 cores, in place of 6 | The last of 8 commits came 1.7–1.9 s after the last chunk, in place of 2.3–2.7. The last two merges had left two cores idle. |
 | No delay of other offices' acknowledgements during a move | 90 ms less lag. By calculation it had saved 0.07 cores. |
-
-RESULT
 
 ## Rejected
 
@@ -83,5 +81,3 @@ A low thread priority was rejected for yielding to merges. Every garbage collect
 
 With a cold file, the prefetch of a delivery's rows was 3.1 of its 7.2 CPU-ms, and a fast disk does not need it. It now runs only after a delivery of over 30 ms, during a move, or
 for over 500 rows. It also searches interior pages without parsing them, and reads no leaves of tables.
-
-LIVE

@@ -21,32 +21,36 @@ public final class DatabaseTrees {
 
     private final PageStore pages;
     private final TreeWalker walker;
-    
+
     private final Map<Integer, TreeWalker.TreePages> largeTrees = new HashMap<>();
 
-    private interface RootVisitor { void acceptRoot(int rootPageNumber) throws IOException; }
+    private interface RootVisitor {
+        void acceptRoot(int rootPageNumber) throws IOException;
+    }
 
-/** Walks the b-trees. */
-DatabaseTrees(PageStore pages) throws IOException {
-this.pages = pages;
-walker = new TreeWalker(pages, true);
-visitRoots(pages, walker, root -> {
-TreeWalker.TreePages treePages = walker.walkTree(root);
-if (treePages.leaves().cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) { largeTrees.put(root, treePages); }
-});
-}
+    /** Walks the b-trees. */
+    DatabaseTrees(PageStore pages) throws IOException {
+        this.pages = pages;
+        walker = new TreeWalker(pages, true);
+        visitRoots(pages, walker, root -> {
+            TreeWalker.TreePages treePages = walker.walkTree(root);
+            if (treePages.leaves().cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) {
+                largeTrees.put(root, treePages);
+            }
+        });
+    }
 
-/** Starts to read the pages that a walk needs, in a fraction of its CPU time. */
-public static void prefetchTrees(PageSource source) throws IOException {
-PageStore pages = new PageStore(source);
-TreeWalker walker = new TreeWalker(pages, true);
-visitRoots(pages, walker, walker::prefetchTree);
-}
+    /** Starts to read the pages that a walk needs, in a fraction of its CPU time. */
+    public static void prefetchTrees(PageSource source) throws IOException {
+        PageStore pages = new PageStore(source);
+        TreeWalker walker = new TreeWalker(pages, true);
+        visitRoots(pages, walker, walker::prefetchTree);
+    }
 
-private static void visitRoots(PageStore pages, TreeWalker walker, RootVisitor visitor) throws IOException {
-TreePage page = new TreePage(new PayloadStore(pages, KeyOrder.ROWID), new CellComparator(KeyOrder.ROWID));
-walkSchemaPage(page, walker, visitor, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0);
-}
+    private static void visitRoots(PageStore pages, TreeWalker walker, RootVisitor visitor) throws IOException {
+        TreePage page = new TreePage(new PayloadStore(pages, KeyOrder.ROWID), new CellComparator(KeyOrder.ROWID));
+        walkSchemaPage(page, walker, visitor, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0);
+    }
 
     /** Returns the leaves of each large b-tree by its root. */
     public static Map<Integer, BitSet> listLargeTrees(PageSource source) throws IOException {
@@ -86,7 +90,8 @@ walkSchemaPage(page, walker, visitor, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0)
         return groups;
     }
 
-    private static void walkSchemaPage(TreePage page, TreeWalker walker, RootVisitor visitor, int pageNumber, int depth) throws IOException {
+    private static void walkSchemaPage(TreePage page, TreeWalker walker, RootVisitor visitor, int pageNumber, int depth)
+            throws IOException {
         walker.addReference(pageNumber, depth);
         page.loadPage(pageNumber, depth == 0);
         if (!page.isLeaf) {
@@ -94,9 +99,9 @@ walkSchemaPage(page, walker, visitor, DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, 0)
                 walkSchemaPage(page, walker, visitor, child, depth + 1);
             }
             return;
-}
-RecordReader schemaRow = new RecordReader();
-for (int index = 0; index < page.count; index++) {
+        }
+        RecordReader schemaRow = new RecordReader();
+        for (int index = 0; index < page.count; index++) {
             page.wrapKey(index, schemaRow, ROOT_PAGE_FIELD + 1);
             // Views, triggers and virtual tables have no b-tree.
             if (schemaRow.isInteger(ROOT_PAGE_FIELD) && schemaRow.getInteger(ROOT_PAGE_FIELD) != 0) {

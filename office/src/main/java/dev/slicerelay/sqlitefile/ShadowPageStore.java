@@ -31,9 +31,9 @@ final class ShadowPageStore extends PageStore {
 
     private int overflowOwner;
     /** The keys of {@link #claimedTrees}, and a superset of those of {@link #heldPages}. Looking up every page in the maps is slower. */
-private final BitSet mappedPages = new BitSet();
+    private final BitSet mappedPages = new BitSet();
 
-private PageStore base;
+    private PageStore base;
     private boolean isLocked;
 
     ShadowPageStore(PageStore base, ShadowAllocator allocator, ShadowFile file) {
@@ -59,7 +59,7 @@ private PageStore base;
     @Override
     void claimTree(int rootPageNumber, KeyOrder order) {
         claimedTrees.put(rootPageNumber, order);
-mappedPages.set(rootPageNumber);
+        mappedPages.set(rootPageNumber);
     }
 
     @Override
@@ -83,7 +83,7 @@ mappedPages.set(rootPageNumber);
         }
         if (isRoot || isLocked) {
             mappedPages.set(pageNumber);
-heldPages.put(pageNumber, Arrays.copyOf(content, pageSize));
+            heldPages.put(pageNumber, Arrays.copyOf(content, pageSize));
         } else {
             file.writePage(pageNumber, content, classifyPage(content[0]));
         }

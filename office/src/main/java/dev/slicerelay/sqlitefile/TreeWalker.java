@@ -57,22 +57,26 @@ final class TreeWalker {
     }
 
     /** Starts to read the interior pages of the b-tree, and parses only the levels above the lowest of them. */
-void prefetchTree(int rootPageNumber) throws IOException {
-addReference(rootPageNumber, 0);
-int leafDepth = 0;
-for (page.loadPage(rootPageNumber); !page.isLeaf(); page.loadPage(Encoding.readInt(page.image, page.getChildOffset(0)))) {
-TreePage.checkDepth(rootPageNumber, ++leafDepth);
-}
-BitSet level = new BitSet();
-level.set(rootPageNumber);
-for (int depth = 1; depth < leafDepth; depth++) {
-page.loadPage(level.nextSetBit(0));
-level = readChildren(level, new int[level.cardinality()], 0);
-}
-if (leafDepth > 1) { pages.source.prefetchPages(level, 0, level.cardinality()); }
-}
+    void prefetchTree(int rootPageNumber) throws IOException {
+        addReference(rootPageNumber, 0);
+        int leafDepth = 0;
+        for (page.loadPage(rootPageNumber);
+                !page.isLeaf();
+                page.loadPage(Encoding.readInt(page.image, page.getChildOffset(0)))) {
+            TreePage.checkDepth(rootPageNumber, ++leafDepth);
+        }
+        BitSet level = new BitSet();
+        level.set(rootPageNumber);
+        for (int depth = 1; depth < leafDepth; depth++) {
+            page.loadPage(level.nextSetBit(0));
+            level = readChildren(level, new int[level.cardinality()], 0);
+        }
+        if (leafDepth > 1) {
+            pages.source.prefetchPages(level, 0, level.cardinality());
+        }
+    }
 
-/** Also lists the pages of {@code level}, whose first one is loaded, in {@code pageNumbers} from {@code firstIndex} on. */
+    /** Also lists the pages of {@code level}, whose first one is loaded, in {@code pageNumbers} from {@code firstIndex} on. */
     private BitSet readChildren(BitSet level, int[] pageNumbers, int firstIndex) throws IOException {
         int childCount = 0;
         int index = firstIndex;

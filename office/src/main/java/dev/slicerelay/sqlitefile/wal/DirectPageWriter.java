@@ -36,8 +36,6 @@ public final class DirectPageWriter implements ShadowWriter {
     /** The source of the last direct write. */
     private @Nullable ByteBuffer directBuffer;
 
-    
-
     private ReadAheadFile reader;
     private boolean isReaderStale;
     private long dirtyBytes;
@@ -169,7 +167,6 @@ public final class DirectPageWriter implements ShadowWriter {
                 file.awaitWriteback(offset, bytes.capacity());
             }
         }));
-        
     }
 
     private void releaseDirectBuffer() {

@@ -7,8 +7,8 @@ package dev.slicerelay.sqlitefile.wal;
 final class DiskSpeed {
     private static final int SAMPLE_COUNT = 3;
 
-    /** 100 MB/s. */
-    private static final long SLOW_NANOS_PER_BYTE = 10;
+    /** About 60 MB/s, with the seeks. */
+    private static final long SLOW_NANOS_PER_BYTE = 16;
 
     private int slowReadCount;
     private boolean hasFastRead;

@@ -238,7 +238,7 @@ public final class NativeFile implements Closeable {
     }
 
     /** As {@link #startWriteback}, and waits for the disk. */
-public void awaitWriteback(long offset, long length) throws IOException {
+    public void awaitWriteback(long offset, long length) throws IOException {
         checkResult("write", callFunction(SYNC_FILE_RANGE, descriptor, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT));
     }
 

@@ -14,8 +14,8 @@ final class PageStream {
     private static final Logger LOG = LoggerFactory.getLogger(PageStream.class);
     private static final int FIRST_WINDOW_BYTES = 256 * 1024;
 
-/** Testing an uncached window costs another disk request, so the result stands for this many. */
-private static final int WINDOWS_PER_TEST = 8;
+    /** Testing an uncached window costs another disk request, so the result stands for this many. */
+    private static final int WINDOWS_PER_TEST = 8;
 
     /** The pages must not change until {@link #close}. */
     final BitSet pages;
@@ -27,9 +27,9 @@ private static final int WINDOWS_PER_TEST = 8;
     private final int pageSize;
     private int windowBytes = FIRST_WINDOW_BYTES;
     /** The next windows that count as uncached. Only the reading thread uses it. */
-private int untestedCount;
+    private int untestedCount;
 
-private Window current = new Window();
+    private Window current = new Window();
     private Window next = new Window();
 
     private static final class Window {
@@ -113,21 +113,20 @@ private Window current = new Window();
     }
 
     private boolean isCached(Window window) {
-if (untestedCount > 0) {
-untestedCount--;
-return false;
-}
-boolean isCached = file.isCached(window.startOffset);
-untestedCount = isCached ? 0 : WINDOWS_PER_TEST - 1;
-return isCached;
-}
+        if (untestedCount > 0) {
+            untestedCount--;
+            return false;
+        }
+        boolean isCached = file.isCached(window.startOffset);
+        untestedCount = isCached ? 0 : WINDOWS_PER_TEST - 1;
+        return isCached;
+    }
 
-private void readWindow(Window window) {
+    private void readWindow(Window window) {
         int length = (int) (window.endOffset - window.startOffset);
         try {
             long startNanos = System.nanoTime();
-            int count = isCached(window) ? -1
-                    : file.tryReadDirect(window.startOffset, window.buffer, length);
+            int count = isCached(window) ? -1 : file.tryReadDirect(window.startOffset, window.buffer, length);
             window.directNanos = count > 0 ? System.nanoTime() - startNanos : 0;
             window.byteCount = count >= 0 ? count : file.readBytes(window.startOffset, window.buffer, length);
         } catch (IOException e) {

@@ -66,8 +66,8 @@ public final class TreePrefetch {
         stop.copy()
                 .completeOnTimeout(true, LEAF_DELAY_MILLIS, TimeUnit.MILLISECONDS)
                 .join();
-Map<Integer, BitSet> trees = DatabaseTrees.listLargeTrees(source);
-int pageSize = version.getPageSize();
+        Map<Integer, BitSet> trees = DatabaseTrees.listLargeTrees(source);
+        int pageSize = version.getPageSize();
         byte[] page = new byte[pageSize];
         long remainingBytes = maxByteCount;
         for (int root : rootPageNumbers) {

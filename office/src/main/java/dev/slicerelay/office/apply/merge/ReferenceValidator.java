@@ -117,8 +117,11 @@ final class ReferenceValidator {
         }
         for (List<Check> checks : childChecks.values()) {
             Check first = checks.getFirst();
-if (!requireNonNull(merges.get(first.key().reference().parent().name())).mayHaveRemovedValues(first.values())) { continue; }
-ValueCursor values = openValues(first, true);
+            if (!requireNonNull(merges.get(first.key().reference().parent().name()))
+                    .mayHaveRemovedValues(first.values())) {
+                continue;
+            }
+            ValueCursor values = openValues(first, true);
             if (values.advanceValue()) {
                 validateRemovedValues(checks, values, editor);
                 removalChecks.addAll(checks);

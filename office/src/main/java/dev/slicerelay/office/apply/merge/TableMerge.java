@@ -56,7 +56,7 @@ final class TableMerge implements ChangeListener {
     private @Nullable ArrivingRows arrivingRows;
     private @Nullable RowConstraints constraints;
     private boolean isInsertPrepared;
-private boolean hasAnnouncedDelete;
+    private boolean hasAnnouncedDelete;
     private long announcedRowCount;
     private long announcedUpdateCount;
     private long insertCount;
@@ -152,11 +152,11 @@ private boolean hasAnnouncedDelete;
     }
 
     /** Returns false if {@code projection} is certain to have no removed entry. Must follow {@link #mergeChanges}. */
-boolean mayHaveRemovedValues(EntryChanges projection) {
-return arrivingRows == null || projection != arrivingRows.getKeys() || hasAnnouncedDelete;
-}
+    boolean mayHaveRemovedValues(EntryChanges projection) {
+        return arrivingRows == null || projection != arrivingRows.getKeys() || hasAnnouncedDelete;
+    }
 
-/** Returns whether {@code projection} has all its added entries before the merge. Must follow {@link #sortChanges}. */
+    /** Returns whether {@code projection} has all its added entries before the merge. Must follow {@link #sortChanges}. */
     boolean isPrepared(EntryChanges projection) {
         return Arrays.asList(preparedProjections).contains(projection)
                 || (arrivingRows != null && projection == arrivingRows.getKeys());
@@ -190,7 +190,7 @@ return arrivingRows == null || projection != arrivingRows.getKeys() || hasAnnoun
     void announceRows(Operation operation, int rowCount) {
         requireOperation(operation, rowCount);
         announcedRowCount += rowCount;
-hasAnnouncedDelete |= operation == Operation.DELETE;
+        hasAnnouncedDelete |= operation == Operation.DELETE;
         announcedUpdateCount += operation == Operation.UPDATE ? rowCount : 0;
         if (announcedUpdateCount > MAX_PREPARED_UPDATE_COUNT) {
             discardPreparedEntries();

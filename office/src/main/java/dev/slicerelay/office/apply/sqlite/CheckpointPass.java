@@ -35,14 +35,14 @@ final class CheckpointPass {
     private static final Duration READER_POLL_INTERVAL = Duration.ofMillis(60);
 
     private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(25);
-private static final int MAX_COMMIT_POLL_COUNT = 12;
+    private static final int MAX_COMMIT_POLL_COUNT = 12;
 
-/** A batch has about this many pages, if they are spread evenly over the file. */
-private static final int WRITEBACK_PAGE_COUNT = 32;
+    /** A batch has about this many pages, if they are spread evenly over the file. */
+    private static final int WRITEBACK_PAGE_COUNT = 32;
 
-private static final long MIN_WRITEBACK_BYTES = 128 * 1024;
+    private static final long MIN_WRITEBACK_BYTES = 128 * 1024;
 
-private final DatabaseFiles files;
+    private final DatabaseFiles files;
     private final BooleanSupplier isMachineContended;
     private final boolean waitsForReaders;
     private final CompletableFuture<Boolean> demand = new CompletableFuture<>();
@@ -144,50 +144,57 @@ private final DatabaseFiles files;
         WalCheckpointer.runOrWarn(files, () -> {
             try (SqlSession session = SqliteSessions.openSession(
                     files.getPath().toUri().toString(), "PRAGMA checkpoint_fullfsync = ON")) {
-                if (!followsLargeCommit && !waitsForReaders && PageAccess.isPlatformSupported()) { copyGradually(session); }
-runRounds(session);
-}
+                if (!followsLargeCommit && !waitsForReaders && PageAccess.isPlatformSupported()) {
+                    copyGradually(session);
+                }
+                runRounds(session);
+            }
         });
         lock.releaseLock();
     }
 
     /**
- * Copies the frames so far, and sends their pages to the disk in small batches. SQLite's sync would queue thousands of scattered
- * writes ahead of the next commit. SQLite omits that sync while a reader keeps it from copying the last commit.
- */
-private void copyGradually(SqlSession session) throws SQLException {
-long frameCount;
-try (SqlSession reader = SqliteSessions.openSession(files.getPath().toUri() + "?mode=ro", "BEGIN", "PRAGMA schema_version")) {
-frameCount = countFrames(session);
-for (int count = 0; count < MAX_COMMIT_POLL_COUNT && !skipsQueue && countFrames(session) == frameCount; count++) {
-LockSupport.parkNanos(COMMIT_POLL_INTERVAL.toNanos());
-}
-if (skipsQueue) { return; }
-runRound(session);
-SqliteSessions.rollbackSession(reader);
-}
-long length = files.getPath().toFile().length();
-long step = Math.max(MIN_WRITEBACK_BYTES, length / Math.max(1, frameCount / WRITEBACK_PAGE_COUNT));
-try {
-for (long offset = 0; offset < length && !skipsQueue; offset += step) {
-files.getNativeDatabase().awaitWriteback(offset, step);
-}
-} catch (IOException e) {
-throw new SQLException(e.getMessage(), e);
-}
-}
+     * Copies the frames so far, and sends their pages to the disk in small batches. SQLite's sync would queue thousands of scattered
+     * writes ahead of the next commit. SQLite omits that sync while a reader keeps it from copying the last commit.
+     */
+    private void copyGradually(SqlSession session) throws SQLException {
+        long frameCount;
+        try (SqlSession reader =
+                SqliteSessions.openSession(files.getPath().toUri() + "?mode=ro", "BEGIN", "PRAGMA schema_version")) {
+            frameCount = countFrames(session);
+            for (int count = 0;
+                    count < MAX_COMMIT_POLL_COUNT && !skipsQueue && countFrames(session) == frameCount;
+                    count++) {
+                LockSupport.parkNanos(COMMIT_POLL_INTERVAL.toNanos());
+            }
+            if (skipsQueue) {
+                return;
+            }
+            runRound(session);
+            SqliteSessions.rollbackSession(reader);
+        }
+        long length = files.getPath().toFile().length();
+        long step = Math.max(MIN_WRITEBACK_BYTES, length / Math.max(1, frameCount / WRITEBACK_PAGE_COUNT));
+        try {
+            for (long offset = 0; offset < length && !skipsQueue; offset += step) {
+                files.getNativeDatabase().awaitWriteback(offset, step);
+            }
+        } catch (IOException e) {
+            throw new SQLException(e.getMessage(), e);
+        }
+    }
 
-/** The lock belongs to the process, so SQLite takes it over with no gap in which an application could checkpoint, and then releases it. */
-private long runRound(SqlSession session) throws SQLException {
-try {
-return copyFrames(session);
-} finally {
-lock.releaseLock();
-lock.tryAcquireLock();
-}
-}
+    /** The lock belongs to the process, so SQLite takes it over with no gap in which an application could checkpoint, and then releases it. */
+    private long runRound(SqlSession session) throws SQLException {
+        try {
+            return copyFrames(session);
+        } finally {
+            lock.releaseLock();
+            lock.tryAcquireLock();
+        }
+    }
 
-/** A page transaction bypasses the page cache, and SQLite reads single frames in the order of their pages. */
+    /** A page transaction bypasses the page cache, and SQLite reads single frames in the order of their pages. */
     private void prefetchLog() throws IOException {
         try (InputStream input = new FileInputStream(files.getPath() + "-wal")) {
             input.transferTo(OutputStream.nullOutputStream());
