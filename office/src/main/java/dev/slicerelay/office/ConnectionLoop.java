@@ -61,22 +61,41 @@ final class ConnectionLoop {
 
     /** Runs until the stop signal. Throws {@link RejectedException} if the token is not valid. */
     void run() throws InterruptedException {
-        while (isRunning()) {
-            RelaySelector.Attempt attempt = selector.startAttempt();
-            waitUntil(credentials
-                    .connect(dialer ->
-                            dialer.connect(attempt.candidates(), attempt.sticky(), selector.getFailureCount()))
-                    .map(connection -> selector.onDisconnected(serveConnection(connection)))
-                    .orElseGet(selector::onUnreachable));
+        ProbeConnections probed = new ProbeConnections();
+        String probedFingerprint = "";
+        try {
+            while (isRunning()) {
+                Optional<RelayConnection> connection = openConnection(probed, probedFingerprint);
+                ProbeConnections next = new ProbeConnections();
+                probed = next;
+                probedFingerprint = credentials.getToken().fingerprint();
+                waitUntil(connection
+                        .map(opened -> selector.onDisconnected(serveConnection(opened, next)))
+                        .orElseGet(selector::onUnreachable));
+            }
+        } finally {
+            probed.close();
         }
     }
 
-    private DisconnectCause serveConnection(RelayConnection connection) {
+    /** Continues on the connection of the probe that has ended the last session, if it has the token's certificate. Closes {@code probed}. */
+    private Optional<RelayConnection> openConnection(ProbeConnections probed, String probedFingerprint) {
+        RelaySelector.Attempt attempt = selector.startAttempt();
+        Optional<RelayConnection> live;
+        try (probed) {
+            live = probedFingerprint.equals(credentials.getToken().fingerprint())
+                    ? probed.takeLiveConnection(attempt.candidates().getFirst())
+                    : Optional.empty();
+        }
+        return live.or(() -> credentials.connect(
+                dialer -> dialer.connect(attempt.candidates(), attempt.sticky(), selector.getFailureCount())));
+    }
+
+    private DisconnectCause serveConnection(RelayConnection connection, ProbeConnections probeConnections) {
         Endpoint relay = connection.relay();
         FrameSocket socket = connection.socket();
         boolean isProved = false;
-        try (SocketLink link = new SocketLink(socket);
-                ProbeConnections probeConnections = new ProbeConnections()) {
+        try (SocketLink link = new SocketLink(socket)) {
             selector.onConnected(relay, new SocketProber(credentials, probeConnections));
             ProofExchange exchange =
                     credentials.startExchange(socket, socket.getServer().edge() != null && session.hasPosition());
@@ -190,7 +209,7 @@ final class ConnectionLoop {
         @Override
         public Future<Optional<Endpoint>> findReadyRelay(
                 List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount) {
-            return credentials.getDialer().findReadyRelay(candidates, sticky, probe, failedAttemptCount);
+            return credentials.getDialer().findReadyRelay(candidates, sticky, probe, failedAttemptCount, connections);
         }
 
         @Override
