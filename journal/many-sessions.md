@@ -49,3 +49,17 @@ That lag needs 24,000 deliveries a second, which at about 125 µs is 3 cores, so
 
 What remains of a delivery, by samples: the socket write and TLS a quarter, zstd a seventh, gathering columns a seventh, and masks and merging a
 quarter. The first 20 s after a start are as bad as before, because the compiler shares the saturated cores.
+
+## Listing a batch by office
+
+With the clients on four other cores, reading masks was 14% of the links' samples, and 25% while the relay was behind. The inverted index that the table above rejects is
+now built on demand: once a sixteenth of the slots have read a batch's masks, so a relay with few sessions never pays for it. A weak reference holds it, because it
+is needed for a fraction of a second. A live row now keeps its image in place of its parsed columns: gathering one-row columns cost five cache misses a row, and parsing costs two.
+
+| 5,000 offices, fourth interval of 10 s; one run each on a busy machine | Lag p50, p99 | Relay CPU for a delivery |
+|---|---|---|
+| Before | 128, 379 ms | 127 µs for 42 rows |
+| After, with Netty's leak sampling off too | 112, 270 ms | 106 µs for 38 rows |
+
+A move's batch also has the live changes of its 20 ms, so most uninvolved offices had an entry in it, and each read all 10,000 blocks on its link's thread. A bitmap of slots for each 128 blocks
+and kind of mask skips nearly all of them. The uninvolved offices' median lag during a move fell from 250–500 ms to 165 ms. Their p99 is the closure's duration plus about 0.3 s, and did not change.

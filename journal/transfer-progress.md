@@ -40,3 +40,13 @@ the commit, and bytes on the link for each byte of payload. The rows matched the
 | 256 kbit/s, 600 ms, 1% loss | 50.8 s | 57.6 s, 1.03 | 71.4 s, 1.16 | 105.6 s, 1.80 |
 
 The first progress follows 0.7 to 1.5 MB, because the relay learns only from a full socket that a link is slow. An earlier fault repeats those bytes.
+
+## Why a test repeated a whole transfer
+
+`ContinuedTransferTest` twice received 30.0 MB in place of 17, on a machine with a load of 40 to 80. The first guess was a membership log that a restart had lost, and nothing supports it.
+
+- In one run the second relay had copied the source after the office's position. It could only reconcile, which reports no progress. That remains so, and has a test.
+- In the other it had the earlier horizon. 30.0 MB is also the total if no relay ever reports progress, and a relay counted a link as slow only if it blocked for 40 ms a step. A link of 10 Mbit/s needs
+  100 ms, so a starved relay that needs 60 ms of those for itself never saw it. That is reproduced with a simulated clock, though not proved for that run. A transfer now also counts as slow by its own rate.
+
+A proxy hides a slow link for as many bytes as it buffers, and Linux can grow a receive buffer to 32 MiB. Those bytes have no progress.

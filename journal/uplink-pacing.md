@@ -55,3 +55,29 @@ Whether pacing cures the fleet's 42 s is unmeasured.
 **Limits.** A queue that is shorter than the target gives no signal. With one of 30 ms, an earlier version of the controller left the lag as it was, at
 0.4 to 0.6 s, and its moves took 14 to 24 s against 13.7 s. Processors that are saturated at most offices look like a queue.
 While the rate binds, a slow link may never fill its socket, and then waits behind the transfers with earlier deadlines.
+
+## A window of transfers in place of the rate
+
+The rate controller above was replaced; commit bfc15040 has it. It harmed the case that it should not touch. On one machine, with 500 sessions and no
+network limit, one pause of the relay looked like a queue of 0.1 s and set the rate to 50 MB/s, which then grew by a quarter in each round that it bound. Four first and
+second moves took 9.7 to 12.7 s and 5.1 to 7.3 s. With the window, and nothing else changed, one run took 5.7 and 4.8 s.
+
+A rate must be found by integration, and every wrong sample stays in it. But each transfer has at most 384 KiB in flight, so on a full uplink the round trip is proportional
+to the number of sending transfers. One sample gives the right number, TCP's acknowledgements then clock the bytes, and a number that is too low by mistake still fills a fast network.
+
+| Step | Result on the rig above |
+|---|---|
+| Target of 25 ms; one transfer more than the proportional number, for fairness | 1 Gbit/s: 11.6 and 9.7 s where the bytes need 9.0, with a p99 lag of 0.27 and 0.12 s |
+| The same at 20 ms, while other work saturated the machine | 36.7 and 17.7 s. Pings were 30 to 80 ms late with an empty queue, and the window stayed at 3 to 5. |
+| Shrink only if the transfers' own rate explains 100 ms, and grow by that rule up to 20 | 300 Mbit/s, bytes need 8.9 s: 17.0 and 10.7 s. The noise of the pings was still half of the target. |
+| Target of 20 ms plus the round trip | 12.9 and 10.0 s, but a p99 lag of 1.4 and 0.8 s: the window doubled before the first transfers had left slow start. |
+| Grow only after the window has been full for seven round trips | 400 Mbit/s: **11.3 and 9.4 s, with 0.36 and 0.17 s**. The first move includes about 1.5 s of cold code. |
+
+Each row is one run of two moves on a shared machine, and the rows differ in its load. The slower links leave the rig's processors some slack.
+
+The window also replaced the turns' timeout of [transfer-order.md](transfer-order.md). A blocked link kept its turn for 7 ms, so 12 turns could pass as little as 225 MB/s, and the
+fleet's relays sent about that. A turn now ends with the encoding, and the window gives the order: about 21 transfers on a network of 450 MB/s. In the model, the median gainer ends
+at 0.67 of the network's time instead of 0.6. Live deliveries enter the window before loads, since a load's deadline passes long before a mass load ends.
+
+**Limits.** A slow link waits for the fast ones with earlier deadlines, now on any network that they fill. Giving every transfer its first five steps at once would find the slow
+links, but those 43 MB are a second of a relay's share of 1 Gbit/s. A queue that is shorter than the target gives no signal. Offices of 0.3.0 answer no pings, so their transfers share the network equally.
