@@ -1,5 +1,7 @@
 package dev.slicerelay.delivery;
 
+import java.time.Duration;
+
 /**
  * Chooses how many bulk transfers of a relay send at once, so that the queue of the uplink is short but not empty. Not thread-safe.
  *
@@ -24,6 +26,9 @@ final class UplinkWindow {
     /** A transfer that has just been admitted fills its part of the queue only after TCP's slow start. */
     private static final int SLOW_START_ROUND_TRIP_COUNT = 7;
 
+    /** The rate of new transfers is unknown for this long, so one pause of the relay would shrink the window. */
+    private static final long START_NANOS = Duration.ofMillis(300).toNanos();
+
     private final int inFlightBytes;
     private double transferCount = INITIAL_TRANSFER_COUNT;
     private long nextDecreaseNanos;
@@ -45,6 +50,7 @@ final class UplinkWindow {
     /** Forgets a size that an earlier set of transfers, such as one on slow links, has needed. */
     void restart(long nowNanos) {
         fullSinceNanos = nowNanos;
+        nextDecreaseNanos = nowNanos + START_NANOS;
         transferCount = Math.min(transferCount, INITIAL_TRANSFER_COUNT);
     }
 
@@ -63,13 +69,14 @@ final class UplinkWindow {
         double nextCount =
                 Math.max(1 + factor * sendingCount, Math.min(Math.max(transferCount, SAFE_TRANSFER_COUNT), minCount));
         fullSinceNanos = sendingCount < getTransferCount() ? nowNanos : fullSinceNanos;
+        nextDecreaseNanos = 2 * sendingCount < transferCount ? nowNanos + START_NANOS : nextDecreaseNanos;
         boolean isDue = nextCount < transferCount
-                ? factor < 1 && 2 * sendingCount >= transferCount && nowNanos - nextDecreaseNanos >= 0
+                ? factor < 1 && nowNanos - nextDecreaseNanos >= 0
                 : nextCount > transferCount
                         && nowNanos - fullSinceNanos > SLOW_START_ROUND_TRIP_COUNT * estimate.baseNanos();
         if (isDue) {
             transferCount = nextCount;
-            nextDecreaseNanos = nowNanos + (factor < 1 ? 2 * estimate.getRoundTripNanos() : 0);
+            nextDecreaseNanos = factor < 1 ? nowNanos + 2 * estimate.getRoundTripNanos() : nextDecreaseNanos;
             fullSinceNanos = nowNanos;
         }
     }

@@ -65,6 +65,16 @@ class UplinkWindowTest {
     }
 
     @Test
+    void keepsItsSizeThroughAPauseAtTheStartOfAMove() {
+        UplinkWindow window = new UplinkWindow(IN_FLIGHT_BYTES, 0);
+        window.restart(0);
+
+        window.adaptSize(new UplinkDelay.Estimate(500_000, 100_000_000), 12, 0, 2 * ROUND_NANOS);
+
+        assertThat(window.getTransferCount()).isEqualTo(12);
+    }
+
+    @Test
     void admitsAllSlowLinksWithinSeconds() {
         linkBytesPerSecond = 1.25e6;
         List<UplinkWindow> windows = createWindows(1);
