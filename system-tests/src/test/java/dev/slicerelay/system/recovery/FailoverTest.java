@@ -18,6 +18,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -49,7 +50,7 @@ class FailoverTest {
     @ParameterizedTest
     @EnumSource
     void officeMovesWithoutSnapshotAndReturns(Fault fault) {
-        OfficeProcess office = startCluster();
+        OfficeProcess office = startCluster(2);
         ProxiedRelay preferred = getConnectedRelay(office);
         long loadedByteCount = countDownstreamBytes();
 
@@ -72,8 +73,27 @@ class FailoverTest {
     }
 
     @Test
+    void officeWithIdleProbeConnectionsReachesTheLastOfThreeRelays() {
+        OfficeProcess office = startCluster(3);
+        Endpoint last = RelaySelector.rankRelays(
+                "1", relays.stream().map(relay -> Endpoint.parse(relay.officeProxy().getAddress())).toList()).getLast();
+        Polling.waitUntil(
+                "a probe of each relay",
+                ClusterFixture.TIMEOUT,
+                () -> relays.stream().allMatch(relay -> relay.officeProxy().getDownstreamByteCount() > 0));
+
+        relays.stream()
+                .filter(relay -> relay.officeProxy().getPort() != last.port())
+                .forEach(relay -> injectFault(Fault.PARTITION_FROM_OFFICES, relay));
+        fixture.commitSql(DocumentSchema.UPDATE_BOTH_OFFICES);
+
+        fixture.awaitExactSlices();
+        assertThat(getConnectedAddress(office)).isEqualTo(last.toString());
+    }
+
+    @Test
     void officeLeavesRelayThatIsNotReadyBeforeWelcome() {
-        OfficeProcess office = startCluster();
+        OfficeProcess office = startCluster(2);
         ProxiedRelay preferred = getConnectedRelay(office);
         office.kill();
         injectFault(Fault.PARTITION_FROM_SOURCE, preferred);
@@ -85,7 +105,7 @@ class FailoverTest {
 
     @Test
     void officeDoesNotAttributeItsOwnDelayToRelay() throws SQLException {
-        OfficeProcess office = startCluster();
+        OfficeProcess office = startCluster(2);
         int logLength = office.readLog().length();
 
         office.pause();
@@ -101,21 +121,21 @@ class FailoverTest {
     }
 
     /** Returns a loaded office that is connected to its preferred relay. */
-    private OfficeProcess startCluster() {
+    private OfficeProcess startCluster(int relayCount) {
         DocumentSchema.installSchema(fixture);
         fixture.recordCommits("1");
-        for (int index = 0; index < 2; index++) {
+        for (int index = 0; index < relayCount; index++) {
             TcpProxy sourceProxy = cluster.startProxy(PostgresServer.getShared().getPort());
             RelayProcess relay = cluster.startRelay(sourceProxy.routeDatabase(fixture.getSource()));
             relays.add(new ProxiedRelay(relay, cluster.startProxy(relay.getPort()), sourceProxy));
         }
         Polling.waitUntil(
-                "two ready relays",
+                "all relays are ready",
                 ClusterFixture.TIMEOUT,
                 () -> fixture.readJson("status")
                         .path("relays")
                         .findValuesAsText("state")
-                        .equals(List.of("ready", "ready")));
+                        .equals(Collections.nCopies(relayCount, "ready")));
         List<String> addresses =
                 relays.stream().map(relay -> relay.officeProxy().getAddress()).toList();
         OfficeProcess office =
