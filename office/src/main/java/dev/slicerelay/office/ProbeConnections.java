@@ -33,7 +33,8 @@ final class ProbeConnections implements AutoCloseable {
 
     /** Takes ownership of {@code connection}, which has just answered a probe. */
     synchronized void returnConnection(RelayConnection connection) {
-        takeConnection(connection.relay()).ifPresent(previous -> previous.socket().close());
+        takeConnection(connection.relay())
+                .ifPresent(previous -> previous.socket().close());
         if (closed) {
             connection.socket().close();
         } else {

@@ -15,16 +15,15 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
-import java.util.function.BiPredicate;
-import java.util.function.IntSupplier;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +63,11 @@ final class RelayDialer {
 
     /** See {@link RelayProber#findReadyRelay}. It starts with {@code connections}, and leaves the one to the ready relay there. */
     Future<Optional<Endpoint>> findReadyRelay(
-            List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount, ProbeConnections connections) {
+            List<Endpoint> candidates,
+            @Nullable Endpoint sticky,
+            Message.Probe probe,
+            int failedAttemptCount,
+            ProbeConnections connections) {
         int timeoutMillis = computeTimeout(failedAttemptCount);
         long startMillis = getMonotonicMillis();
         return startProbes(() -> {
@@ -74,16 +77,19 @@ final class RelayDialer {
                     .orElse(false);
             // The attempt on sticky follows a successful one, which shows how long a live relay takes.
             IntSupplier stickyTimeout = () -> Math.clamp(
-                    STICKY_TIMEOUT_FACTOR * (getMonotonicMillis() - startMillis), INITIAL_TIMEOUT_MILLIS, timeoutMillis);
+                    STICKY_TIMEOUT_FACTOR * (getMonotonicMillis() - startMillis),
+                    INITIAL_TIMEOUT_MILLIS,
+                    timeoutMillis);
             return candidates.stream()
                     .filter(relay -> answers.getOrDefault(relay, false))
                     .findFirst()
                     .or(() -> candidates.stream()
                             .filter(relay -> !answers.containsKey(relay) && isReady.test(relay, timeoutMillis))
                             .findFirst())
-                    .map(relay -> sticky != null && !sticky.equals(relay) && isReady.test(sticky, stickyTimeout.getAsInt())
-                            ? sticky
-                            : relay);
+                    .map(relay ->
+                            sticky != null && !sticky.equals(relay) && isReady.test(sticky, stickyTimeout.getAsInt())
+                                    ? sticky
+                                    : relay);
         });
     }
 
@@ -91,10 +97,14 @@ final class RelayDialer {
      * Returns the answers up to the first "ready". All relays are asked at once, so a dead one delays no other. When a relay fails,
      * the others would otherwise have to complete two handshakes with each of its offices.
      */
-    private Map<Endpoint, Boolean> probeIdleConnections(List<Endpoint> relays, Message.Probe probe, ProbeConnections connections) {
+    private Map<Endpoint, Boolean> probeIdleConnections(
+            List<Endpoint> relays, Message.Probe probe, ProbeConnections connections) {
         Queue<RelayConnection> asked = new ArrayDeque<>();
         for (Endpoint relay : relays) {
-            connections.takeConnection(relay).filter(connection -> sendProbe(connection, probe)).ifPresent(asked::add);
+            connections
+                    .takeConnection(relay)
+                    .filter(connection -> sendProbe(connection, probe))
+                    .ifPresent(asked::add);
         }
         Map<Endpoint, Boolean> answers = new HashMap<>();
         long deadlineMillis = getMonotonicMillis() + IDLE_PROBE_TIMEOUT_MILLIS;
@@ -105,7 +115,8 @@ final class RelayDialer {
                 if (answer == null) {
                     asked.add(connection);
                 } else {
-                    acceptAnswer(connection, answer, connections).ifPresent(ready -> answers.put(connection.relay(), ready));
+                    acceptAnswer(connection, answer, connections)
+                            .ifPresent(ready -> answers.put(connection.relay(), ready));
                 }
             } catch (IOException e) {
                 discardConnection(connection, e);
@@ -176,7 +187,9 @@ final class RelayDialer {
         }
         try {
             return acceptAnswer(
-                    connection, connection.socket().readMessage(timeouts.getTimeout(connection.relay(), timeoutMillis)), connections);
+                    connection,
+                    connection.socket().readMessage(timeouts.getTimeout(connection.relay(), timeoutMillis)),
+                    connections);
         } catch (IOException e) {
             discardConnection(connection, e);
             return Optional.empty();

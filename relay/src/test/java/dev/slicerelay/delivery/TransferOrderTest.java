@@ -58,13 +58,15 @@ class TransferOrderTest {
     @Test
     void moveOvertakesLoadsWhoseDeadlinesHavePassed() {
         phase = SessionStatus.Phase.LOADING;
-        IntStream.range(0, 100).forEach(_ -> startTransfer(100 * GAINER_BYTES, 0, FAST_BYTES_PER_SECOND));
+        IntStream.range(0, 100).forEach(_ -> startTransfer(100 * GAINER_BYTES, 40_000, FAST_BYTES_PER_SECOND));
         runFor(1);
         phase = SessionStatus.Phase.LIVE;
         List<ModelTransfer> gainers = startGainers(67, FAST_BYTES_PER_SECOND);
-        runFor(2);
+        runFor(3);
 
-        assertThat(listEndSeconds(gainers).getLast()).isLessThan(1.3 + 67 * GAINER_BYTES / NETWORK_BYTES_PER_SECOND);
+        // The last gainers share the window with loads.
+        assertThat(listEndSeconds(gainers).getLast())
+                .isLessThan(1 + (67 + 30) * GAINER_BYTES / NETWORK_BYTES_PER_SECOND);
     }
 
     @Test

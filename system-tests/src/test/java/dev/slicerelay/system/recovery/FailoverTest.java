@@ -76,7 +76,11 @@ class FailoverTest {
     void officeWithIdleProbeConnectionsReachesTheLastOfThreeRelays() {
         OfficeProcess office = startCluster(3);
         Endpoint last = RelaySelector.rankRelays(
-                "1", relays.stream().map(relay -> Endpoint.parse(relay.officeProxy().getAddress())).toList()).getLast();
+                        "1",
+                        relays.stream()
+                                .map(relay -> Endpoint.parse(relay.officeProxy().getAddress()))
+                                .toList())
+                .getLast();
         Polling.waitUntil(
                 "a probe of each relay",
                 ClusterFixture.TIMEOUT,
