@@ -34,6 +34,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -237,6 +238,7 @@ public final class AssignedStore extends TableStore {
         for (int start = 0; start < keys.size(); start += Prefetcher.GROUP_SIZE) {
             int[] rows = target.index.findIds(
                     new ArrayList<>(keys.subList(start, Math.min(keys.size(), start + Prefetcher.GROUP_SIZE))));
+            writer.prefetchSets(rows);
             for (int index = 0; index < rows.length; index++) {
                 long address = rows[index] == NOT_FOUND ? RowImages.ABSENT : target.index.getAddress(rows[index]);
                 if (address != RowImages.ABSENT) {
@@ -308,7 +310,14 @@ public final class AssignedStore extends TableStore {
                                 .scanRows(0, target.getRowLimit()));
             }
             SetWriter writer = new SetWriter(table);
-            rows.forEach((int row) -> writer.editStoredRow(row, target.index.getAddress(row), edit));
+            int[] buffer = new int[Prefetcher.GROUP_SIZE];
+            for (BatchIterator batches = rows.getBatchIterator(); batches.hasNext(); ) {
+                int[] group = Arrays.copyOf(buffer, batches.nextBatch(buffer));
+                writer.prefetchSets(group);
+                for (int row : group) {
+                    writer.editStoredRow(row, target.index.getAddress(row), edit);
+                }
+            }
         }
     }
 
@@ -323,6 +332,12 @@ public final class AssignedStore extends TableStore {
         SetWriter(int table) {
             this.table = table;
             target = tables.get(table);
+        }
+
+        /** {@code rows} are at most {@link Prefetcher#GROUP_SIZE}. */
+        void prefetchSets(int[] rows) {
+            Prefetcher prefetcher = resources.getWorkers().getWriter().prefetcher();
+            getSets().prefetchSets(prefetcher.startAt(rows, 0, rows.length).followValues(target.rows.sliceSets));
         }
 
         void editStoredRow(int row, long address, SlotEdit edit) {

@@ -1,6 +1,7 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.sets.SlotMapping;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,11 @@ public final class ChangeProjection {
     /** By kind, the entries of the last block that concern a mapped office. */
     private final long[] entries = new long[ChangeSet.MAP_COUNT];
 
+    private final int wordCount;
+
+    /** A bitmap of targets for each entry of a block. All are empty between calls. */
+    private final long[] targetWords;
+
     private int lastBlock = -1;
 
     /** Receives an entry with the targets of the offices that lose and gain its row. Nobody may modify those. */
@@ -30,6 +36,8 @@ public final class ChangeProjection {
     public ChangeProjection(ChangeSet changes, SlotMapping mapping) {
         this.changes = changes;
         this.mapping = mapping;
+        wordCount = Math.ceilDiv(mapping.getTargets().length(), Long.SIZE);
+        targetWords = new long[Math.min(changes.size(), ChangeSet.BLOCK_SIZE) * wordCount];
     }
 
     /** Visits the entries of the blocks in [fromBlock, toBlock) that concern a mapped office. */
@@ -63,19 +71,21 @@ public final class ChangeProjection {
         if (targetsByEntry != null) {
             Arrays.setAll(targetsByEntry, bit -> (common & (1L << bit)) != 0 ? mapping.getTargets() : NO_SLOTS);
         }
-        changes.getMaps().scanMasks(map, ~common, (slot, mask) -> {
-            int target = mapping.findTarget(slot);
-            if (target == SlotMapping.UNMAPPED) {
-                return;
-            }
-            for (long bits = mask; targetsByEntry != null && bits != 0; bits &= bits - 1) {
-                int bit = Long.numberOfTrailingZeros(bits);
-                if ((entries[kind] & (1L << bit)) == 0) {
-                    targetsByEntry[bit] = new BitSet();
-                }
-                targetsByEntry[bit].set(target);
-            }
+        changes.getMaps().scanMasks(map, mapping.getSlotWords(), (slot, mask) -> {
             entries[kind] |= mask;
+            if (targetsByEntry != null) {
+                int target = mapping.findTarget(slot);
+                int word = target / Long.SIZE;
+                for (long bits = mask; bits != 0; bits &= bits - 1) {
+                    targetWords[Long.numberOfTrailingZeros(bits) * wordCount + word] |= 1L << target;
+                }
+            }
         });
+        for (long bits = entries[kind] & ~common; targetsByEntry != null && bits != 0; bits &= bits - 1) {
+            int start = Long.numberOfTrailingZeros(bits) * wordCount;
+            targetsByEntry[Long.numberOfTrailingZeros(bits)] =
+                    BitSet.valueOf(LongBuffer.wrap(targetWords, start, wordCount));
+            Arrays.fill(targetWords, start, start + wordCount, 0);
+        }
     }
 }

@@ -123,6 +123,48 @@ record SlotMaps(SpillArray words, int slotLimit) {
         scanListedMasks(map, entries, consumer);
     }
 
+    /** As {@link #scanMasks}, without the entries that concern all offices, and only for the offices in the bitmap {@code slotWords}. */
+    void scanMasks(long map, long[] slotWords, ChangeSet.MaskConsumer consumer) {
+        if (map == EMPTY) {
+            return;
+        }
+        long sizes = words.get(map + 2);
+        int groupCount = (int) sizes;
+        int wordCount = Math.min(getWordCount(), slotWords.length);
+        long groupMasks = map + HEADER_LENGTH;
+        for (int group = 0; group < groupCount; group++) {
+            long mask = words.get(groupMasks + group);
+            for (int word = 0; word < wordCount; word++) {
+                long slots = words.get(groupMasks + (1L + word) * groupCount + group) & slotWords[word];
+                for (; slots != 0; slots &= slots - 1) {
+                    consumer.accept(word * Long.SIZE + Long.numberOfTrailingZeros(slots), mask);
+                }
+            }
+        }
+        int slotCount = (int) (sizes >>> 32);
+        if (slotCount <= getDirectoryLength(slotLimit) / 2 || !hasDirectory(slotLimit, slotCount)) {
+            scanListedMasks(map, -1L, (slot, mask) -> {
+                if (slot / Long.SIZE < wordCount && (slotWords[slot / Long.SIZE] & (1L << slot)) != 0) {
+                    consumer.accept(slot, mask);
+                }
+            });
+            return;
+        }
+        long directory = groupMasks + (1L + getWordCount()) * groupCount;
+        int directoryLength = getDirectoryLength(slotLimit);
+        for (int index = 0; index < Math.min(directoryLength, 2 * wordCount); index++) {
+            long word = words.get(directory + index);
+            for (int slots = (int) word & (int) (slotWords[index / 2] >>> (index * Integer.SIZE));
+                    slots != 0;
+                    slots &= slots - 1) {
+                int rank = (int) (word >>> 32) + Integer.bitCount((int) word & (Integer.lowestOneBit(slots) - 1));
+                consumer.accept(
+                        index * Integer.SIZE + Integer.numberOfTrailingZeros(slots),
+                        words.get(directory + directoryLength + rank));
+            }
+        }
+    }
+
     private void scanListedMasks(long map, long entries, ChangeSet.MaskConsumer consumer) {
         long sizes = words.get(map + 2);
         int slotCount = (int) (sizes >>> 32);

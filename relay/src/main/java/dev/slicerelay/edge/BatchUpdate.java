@@ -8,6 +8,7 @@ import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.SlotEdit;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -40,13 +41,15 @@ final class BatchUpdate implements Update {
 
     private static final class Entry {
         final int index;
+        final long packedRow;
         final int table;
         final BitSet lost;
         BitSet gained;
         boolean needsImage;
 
-        Entry(int index, int table, BitSet lost, BitSet gained, boolean needsImage) {
+        Entry(int index, long packedRow, int table, BitSet lost, BitSet gained, boolean needsImage) {
             this.index = index;
+            this.packedRow = packedRow;
             this.table = table;
             this.lost = lost;
             this.gained = gained;
@@ -74,7 +77,7 @@ final class BatchUpdate implements Update {
             if (table != Slices.NOT_FOUND) {
                 boolean keepsVersion = changes.getOldAddress(index) == changes.getNewAddress(index);
                 boolean needsImage = isUpdated || (!gained.isEmpty() && (!keepsVersion || lost.isEmpty()));
-                entries.add(new Entry(index, table, lost, gained, needsImage));
+                entries.add(new Entry(index, changes.getPackedRow(index), table, lost, gained, needsImage));
                 if (keepsVersion && !gained.isEmpty()) {
                     gains.add(entries.getLast());
                 }
@@ -96,8 +99,8 @@ final class BatchUpdate implements Update {
 
     /** Returns the packed rows in the range of {@code gains} that later batches have changed, or nothing if that costs too much. */
     private Optional<LongSet> findLaterRows(List<Entry> gains) {
-        long firstRow = changes.getPackedRow(gains.getFirst().index);
-        long lastRow = changes.getPackedRow(gains.getLast().index);
+        long firstRow = gains.getFirst().packedRow;
+        long lastRow = gains.getLast().packedRow;
         LongSet laterRows = new LongOpenHashSet();
         int remainingCount = MIN_LATER_BATCH_COUNT + gains.size();
         for (Batch later = batch.getNext(); later != null; later = later.getNext()) {
@@ -118,12 +121,17 @@ final class BatchUpdate implements Update {
         BitSet gainers = new BitSet();
         gains.forEach(entry -> gainers.or(entry.gained));
         BitSet shared = new BitSet();
-        for (Entry entry : gains) {
-            if (laterRows.contains(changes.getPackedRow(entry.index))) {
+        for (int index = 0; index < gains.size(); index++) {
+            if (index % Prefetcher.GROUP_SIZE == 0) {
+                parent.prefetchSets(
+                        index, gains.size(), gain -> gains.get(gain).table, gain -> (int) gains.get(gain).packedRow);
+            }
+            Entry entry = gains.get(index);
+            if (laterRows.contains(entry.packedRow)) {
                 continue;
             }
-            BitSet holders = parent.projectRow(scope.getProjection(), entry.table, changes.getRow(entry.index));
-            entry.needsImage &= containsAll(entry.gained, holders);
+            BitSet holders = parent.projectRow(scope.getProjection(), entry.table, (int) entry.packedRow);
+            entry.needsImage &= holders.cardinality() == entry.gained.cardinality();
             if (!containsAll(shared, entry.gained) || !containsAll(holders, shared)) {
                 shared = (BitSet) holders.clone();
                 shared.and(gainers);

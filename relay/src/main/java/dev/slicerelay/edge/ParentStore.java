@@ -8,10 +8,13 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.replica.StoreReplica;
+import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetProjection;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The store that a parent reads for an edge, under one schema. Thread-safe. */
@@ -74,6 +77,14 @@ record ParentStore(StoreReplica.Published<?> published) {
         } finally {
             published.readLock().unlock();
         }
+    }
+
+    /** Loads the sets of the rows at [start, start + {@link Prefetcher#GROUP_SIZE}) into the cache. Only for {@link #readHead}. */
+    void prefetchSets(int start, int rowCount, IntUnaryOperator tables, IntUnaryOperator rows) {
+        int[] sets = new int[Math.min(Prefetcher.GROUP_SIZE, rowCount - start)];
+        Arrays.setAll(
+                sets, index -> getStore().getSet(tables.applyAsInt(start + index), rows.applyAsInt(start + index)));
+        getStore().getSets().prefetchSets(new Prefetcher().startAt(sets, 0, sets.length));
     }
 
     /** Returns the targets of the offices that have the row, which may be {@link Slices#NOT_FOUND}. Only for {@link #readHead}. */

@@ -11,6 +11,7 @@ import dev.slicerelay.ledger.window.ImagePrefetcher;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.SlotEdit;
 import dev.slicerelay.store.sets.SlotMapping;
@@ -257,7 +258,12 @@ final class StateTransfer implements Update {
         boolean addsAllTargets = scan.targets.equals(scope.getMapping().getTargets());
         RoaringBitmap stepRows = scan.rangeRows.limit(ChunkCodec.MAX_ROW_COUNT);
         scan.rangeRows = RoaringBitmap.andNot(scan.rangeRows, stepRows);
-        stepRows.forEach((int row) -> {
+        int[] ids = stepRows.toArray();
+        for (int index = 0; index < ids.length; index++) {
+            if (index % Prefetcher.GROUP_SIZE == 0) {
+                parent.prefetchSets(index, ids.length, _ -> scan.table, other -> ids[other]);
+            }
+            int row = ids[index];
             BitSet holders = parent.projectRow(scope.getProjection(), scan.table, row);
             if (holders.intersects(scan.targets) && !dirtyRows.containsRow(scan.table, row)) {
                 BitSet added = holders;
@@ -272,7 +278,7 @@ final class StateTransfer implements Update {
                         parent.getStore().getAddress(scan.table, row),
                         SlotEdit.addSlots(added));
             }
-        });
+        }
     }
 
     @Override

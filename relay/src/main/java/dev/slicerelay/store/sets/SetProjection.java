@@ -7,6 +7,7 @@ import java.util.BitSet;
 /** Restricts office sets to the slots of a {@link SlotMapping}, for one thread, which excludes the writer during each call. */
 public final class SetProjection {
     private static final int MAX_CACHED_SET_COUNT = 1 << 14;
+    private static final int TYPICAL_PART_COUNT = 32;
     private static final BitSet NO_SLOTS = new BitSet();
 
     private final SetStore sets;
@@ -22,7 +23,7 @@ public final class SetProjection {
     SetProjection(SetStore sets, SlotMapping mapping) {
         this.sets = sets;
         this.mapping = mapping;
-        mappedWords = mapping.getSlots().toLongArray();
+        mappedWords = mapping.getSlotWords();
         words = new long[mappedWords.length];
     }
 
@@ -55,7 +56,7 @@ public final class SetProjection {
     }
 
     private BitSet projectUnion(int union) {
-        IntArrayList parts = new IntArrayList();
+        IntArrayList parts = new IntArrayList(TYPICAL_PART_COUNT);
         sets.appendParts(union, parts);
         BitSet targets = new BitSet(mapping.getTargets().length());
         for (int index = 0; index < parts.size(); index++) {

@@ -11,10 +11,12 @@ public final class SlotMapping {
     private final int[] targetsBySlot;
     private final BitSet slots = new BitSet();
     private final BitSet targets = new BitSet();
+    private final long[] slotWords;
 
     public SlotMapping(Map<Integer, Integer> targetsBySlot) {
         targetsBySlot.keySet().forEach(slots::set);
         targetsBySlot.values().forEach(targets::set);
+        slotWords = slots.toLongArray();
         this.targetsBySlot = new int[slots.length()];
         Arrays.setAll(this.targetsBySlot, slot -> targetsBySlot.getOrDefault(slot, UNMAPPED));
     }
@@ -27,6 +29,11 @@ public final class SlotMapping {
     /** Returns the mapped slots. */
     public BitSet getSlots() {
         return slots;
+    }
+
+    /** Returns {@link #getSlots} as words. */
+    public long[] getSlotWords() {
+        return slotWords;
     }
 
     public BitSet getTargets() {
