@@ -60,20 +60,20 @@ final class InitCommand extends SourceCommand {
         new Installer(source)
                 .listAffectedDumpRoles()
                 .forEach(role -> getErrorOutput().println(role.describeFix()));
-        List<String> tables = definition.getOfficeSchema().tables().stream()
+        List<String> tables = definition.listDeliveredTables().stream()
                 .map(Table::getDisplayName)
                 .toList();
         RulesImpact impact = requireNonNull(acceptedImpact.get());
         PendingDefinition pending = awaitActivation(source);
         printResult(
                 new Result(
-                        definition.rules().size(),
+                        rules.getRuleCount(),
                         tables,
                         impact.gained(),
                         impact.lost(),
                         impact.futureExclusions(),
                         pending),
-                "Installed " + Formats.formatCount(definition.rules().size(), "rule") + ". Offices receive "
+                "Installed " + Formats.formatCount(rules.getRuleCount(), "rule") + ". Offices receive "
                         + Formats.formatCount(tables.size(), "table")
                         + (impact.gained().tables().containsAll(tables) ? "." : ": " + Formats.formatList(tables))
                         + "\n"

@@ -24,8 +24,19 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
 
     record LostColumn(String table, String column) {}
 
-    /** {@code error} is empty if the office was compared. */
-    record OfficeRows(String office, List<LostRow> rows, List<String> tables, List<LostColumn> columns, String error) {}
+    record ResentWrite(String writeId, String operations) {}
+
+    record ResentRow(String table, String key) {}
+
+    /** {@code error} is empty if the office was compared. {@code rows} omits the {@code resentRows}, which {@code resentWrites} restore. */
+    record OfficeRows(
+            String office,
+            List<LostRow> rows,
+            List<String> tables,
+            List<LostColumn> columns,
+            List<ResentWrite> resentWrites,
+            List<ResentRow> resentRows,
+            String error) {}
 
     /** Compares {@code officeIds} with the source or, if it is empty, every office that is in contact with a relay. */
     static LostRowReport readReport(Source source, List<DeviceId> officeIds) throws SQLException {
@@ -54,11 +65,17 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
             List<LostRow> rows = new ArrayList<>();
             List<String> tables = new ArrayList<>();
             List<LostColumn> columns = new ArrayList<>();
+            List<ResentWrite> writes = new ArrayList<>();
+            List<ResentRow> writtenRows = new ArrayList<>();
             for (RelayOperations.Difference lost : relays.findLostRows(device.formatKey())) {
                 switch (lost.kind()) {
                     case EXTRA_TABLE -> tables.add(lost.table());
                     case EXTRA_COLUMN ->
                         columns.add(new LostColumn(lost.table(), lost.key().getFirst()));
+                    case RESENT_WRITE ->
+                        writes.add(new ResentWrite(
+                                lost.key().getFirst(), lost.key().getLast()));
+                    case RESENT_ROW -> writtenRows.add(new ResentRow(lost.table(), KeyText.formatKey(lost.key())));
                     case MISSING, EXTRA, CHANGED ->
                         rows.add(new LostRow(lost.table(), KeyText.formatKey(lost.key()), lost.kind()));
                 }
@@ -66,15 +83,35 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
             rows.sort(Comparator.comparing(LostRow::table)
                     .thenComparingInt(row -> row.key().length())
                     .thenComparing(LostRow::key));
-            return new OfficeRows(device.toString(), rows, tables, columns, "");
+            return new OfficeRows(device.toString(), rows, tables, columns, writes, writtenRows, "");
         } catch (IOException e) {
-            return new OfficeRows(device.toString(), List.of(), List.of(), List.of(), String.valueOf(e.getMessage()));
+            return new OfficeRows(
+                    device.toString(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    String.valueOf(e.getMessage()));
         }
     }
 
     boolean hasComparedOffices() {
         return !offices.isEmpty()
                 && offices.stream().allMatch(office -> office.error().isEmpty());
+    }
+
+    private static String formatResentWrites(OfficeRows office) {
+        if (office.resentWrites().isEmpty()) {
+            return "";
+        }
+        TextTable writes = new TextTable("WRITE");
+        office.resentWrites().forEach(write -> writes.addRow(write.writeId()));
+        TextTable rows = new TextTable("TABLE", "KEY");
+        office.resentRows().forEach(row -> rows.addRow(row.table(), row.key()));
+        return "The office will send "
+                + Formats.formatCount(office.resentWrites().size(), "lost write")
+                + " again. Do not copy their rows back.\n" + writes + rows;
     }
 
     String formatText() {
@@ -93,7 +130,8 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
                                     .map(lost -> "Column " + lost.column() + " of table " + lost.table()))
                     .forEach(object -> text.append(
                             Formats.escapeControls(object + " would be removed").indent(2)));
-            text.append(table.toString().indent(2));
+            text.append(table.toString().indent(2))
+                    .append(formatResentWrites(office).indent(2));
         }
         if (!skipped.isEmpty()) {
             text.append("Skipped, because not connected: ")

@@ -187,6 +187,9 @@ final class StatusCommand extends SourceCommand {
         if (office.pendingWrites() > 0) {
             details.add(Formats.formatCount(office.pendingWrites(), "pending write"));
         }
+        if (office.rejectedWrites() > 0) {
+            details.add(Formats.formatCount(office.rejectedWrites(), "rejected write"));
+        }
         if (office.repairedRowCount() > 0) {
             details.add("repaired " + Formats.formatCount(office.repairedRowCount(), "row"));
         }

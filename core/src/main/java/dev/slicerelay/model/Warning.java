@@ -32,6 +32,7 @@ public record Warning(Kind kind, String text) {
         LOCAL_WRITES_OVERWRITTEN,
         LOCAL_VALUES_UNMATCHED,
         WRITES_FAILING,
+        WRITES_REJECTED,
         EDGE_OUTDATED,
         EDGE_REFUSED_OFFICE,
 

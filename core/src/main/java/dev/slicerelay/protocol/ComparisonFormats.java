@@ -27,13 +27,18 @@ final class ComparisonFormats {
     private static void writeRequest(ComparisonRequest request, FieldWriter output) {
         output.writeFields(request.comparisonId())
                 .writeRecords(request.query().scopes(), ComparisonFormats::writeScope)
-                .writeFields(request.query().expectsDifferences());
+                .writeFields(request.query().expectsDifferences())
+                .writeTagged(1, request.query().epochEnds());
     }
 
     private static ComparisonRequest readRequest(FieldReader input) {
         return new ComparisonRequest(
                 input.readLong(),
-                new ComparisonQuery(input.readRecords(ComparisonFormats::readScope), input.readBoolean()));
+                new ComparisonQuery(
+                        input.readRecords(ComparisonFormats::readScope),
+                        input.readBoolean(),
+                        input.readTagged(1, field -> field.readList(FieldReader::readPosition))
+                                .orElse(null)));
     }
 
     private static void writeScope(ComparisonQuery.Scope scope, FieldWriter output) {

@@ -1,13 +1,17 @@
 package dev.slicerelay.office;
 
 import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OutboxReader;
+import dev.slicerelay.protocol.AppliedWrite;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
@@ -18,7 +22,10 @@ final class ComparisonResponder {
     /** An empty page after this many rows shows the relay that a long scan makes progress. */
     private static final int PROGRESS_ROW_COUNT = 1 << 16;
 
+    private static final int WRITE_PAGE_BYTES = 32 << 10;
+
     private final long comparisonId;
+    private final OfficeDatabase database;
     private final ComparisonScanner scanner;
     private final OfficeDatabase.ComparisonSnapshot snapshot;
     private final Executor executor;
@@ -35,6 +42,7 @@ final class ComparisonResponder {
             Executor executor,
             RelayLink link) {
         this.comparisonId = comparisonId;
+        this.database = database;
         this.scanner = new ComparisonScanner(schema, this::scanTable, cache);
         this.snapshot = database.openComparison(schema);
         this.executor = executor;
@@ -52,6 +60,10 @@ final class ComparisonResponder {
         }
         executor.execute(() -> {
             try {
+                if (query.epochEnds() != null) {
+                    sendLostWrites(query.epochEnds());
+                    return;
+                }
                 List<DiscardedRows> trailer = query.scopes().isEmpty() ? List.of() : snapshot.listDiscardedRows();
                 scanner.answerQuery(
                         query,
@@ -74,6 +86,17 @@ final class ComparisonResponder {
             snapshot.close();
             scanner.close();
         });
+    }
+
+    private void sendLostWrites(List<Position> epochEnds) {
+        byte[] answer;
+        try (OutboxReader outbox = database.openOutbox()) {
+            answer = AppliedWrite.encodeList(outbox.listLostWrites(epochEnds));
+        }
+        for (int start = 0; start < answer.length; start += WRITE_PAGE_BYTES) {
+            int end = Math.min(answer.length, start + WRITE_PAGE_BYTES);
+            sendPage(Arrays.copyOfRange(answer, start, end), end == answer.length);
+        }
     }
 
     private void scanTable(int table, Consumer<Row> consumer) {

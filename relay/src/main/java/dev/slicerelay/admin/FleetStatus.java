@@ -9,7 +9,9 @@ import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.writes.RejectedWrites;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -64,6 +66,7 @@ public record FleetStatus(
         PendingDefinition pendingDefinition;
         Map<String, Long> officeCounts;
         List<EdgeStatus> edges;
+        Map<DeviceId, Long> rejectedCounts;
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             officeRows = PublishedState.readOffices(connection);
@@ -76,7 +79,9 @@ public record FleetStatus(
             effectivePolicy =
                     pendingDefinition == null ? policy : PendingDefinition.readLatestHorizonPolicy(connection);
             warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
+            rejectedCounts = RejectedWrites.countByDevice(connection);
         }
+        RejectedWrites.createWarning(rejectedCounts).ifPresent(warnings::add);
         warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
         edges.stream().flatMap(EdgeStatus::listWarnings).forEach(warnings::add);
         List<RelayStatus> relays = relayRows.stream()
@@ -86,7 +91,7 @@ public record FleetStatus(
         Map<String, String> refusals = new HashMap<>();
         edges.forEach(edge -> edge.refusedOffices().forEach(name -> refusals.put(name, edge.describeRefusal(name))));
         List<OfficeStatus> offices = officeRows.stream()
-                .map(row -> OfficeStatus.of(row, status, policy.getPause(row.id()), refusals))
+                .map(row -> OfficeStatus.of(row, status, policy.getPause(row.id()), refusals, rejectedCounts))
                 .sorted(OfficeStatus.WORST_FIRST)
                 .toList();
         long deferredResumeCount = officeRows.stream()
@@ -94,8 +99,20 @@ public record FleetStatus(
                         && effectivePolicy.getPause(row.id()).paused()
                         && !policy.getPause(row.id()).paused())
                 .count();
+        return new FleetStatus(
+                FleetSummary.of(relays, offices),
+                describeCapture(status),
+                pendingDefinition,
+                listProblems(status, relays, offices, deferredResumeCount),
+                warnings,
+                relays,
+                edges,
+                offices);
+    }
+
+    private static Capture describeCapture(SourceStatus status) {
         SourceStatus.OpenTransaction oldest = status.oldestTransaction();
-        Capture capture = new Capture(
+        return new Capture(
                 status.latestHorizon().horizon(),
                 status.journalBytes(),
                 status.journalAge().toMillis(),
@@ -104,15 +121,6 @@ public record FleetStatus(
                 oldest == null
                         ? null
                         : new OldestTransaction(oldest.pid(), oldest.age().toMillis()));
-        return new FleetStatus(
-                FleetSummary.of(relays, offices),
-                capture,
-                pendingDefinition,
-                listProblems(status, relays, offices, deferredResumeCount),
-                warnings,
-                relays,
-                edges,
-                offices);
     }
 
     /** As {@link #read}, but first lets the offices that have just disconnected finish moving to another relay, or return after an outage. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param silenceMillis the time since the office's last message, or 0 while its heartbeats arrive
  * @param sentRowCount the progress of the transfer in flight towards {@code expectedRowCount}
  * @param pendingWrites the number of its own writes that it last reported as undecided
+ * @param rejectedWrites the number of its writes that await an operator at the source
  * @param exceptionListId changes whenever the office reports its parked, held and retained rows
  * @param error why the office could not apply its last delivery, or empty
  * @param pauseReason why {@code pause} or {@code max_removal_percent} has stopped its deliveries, or empty
@@ -46,6 +47,7 @@ public record OfficeStatus(
         long heldCount,
         long retainedCount,
         long pendingWrites,
+        long rejectedWrites,
         int exceptionListId,
         long sentRowCount,
         long expectedRowCount,
@@ -87,7 +89,8 @@ public record OfficeStatus(
             PublishedState.OfficeRow row,
             SourceStatus source,
             DeliveryPolicy.OfficePause pause,
-            Map<String, String> refusals) {
+            Map<String, String> refusals,
+            Map<DeviceId, Long> rejectedCounts) {
         DeviceId id = DeviceId.parseKey(row.id());
         String relay = row.relay();
         SessionReport report = row.report();
@@ -111,6 +114,7 @@ public record OfficeStatus(
                 report.heldCount(),
                 report.retainedCount(),
                 report.pendingWriteCount(),
+                rejectedCounts.getOrDefault(id, 0L),
                 report.listId(),
                 report.sentRowCount(),
                 report.expectedRowCount(),
@@ -161,6 +165,7 @@ public record OfficeStatus(
                 heldCount,
                 retainedCount,
                 pendingWrites,
+                rejectedWrites,
                 exceptionListId,
                 sentRowCount,
                 expectedRowCount,

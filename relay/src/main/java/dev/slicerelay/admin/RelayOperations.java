@@ -33,7 +33,11 @@ public interface RelayOperations extends NodeOperations, SessionHost {
         /** The slice lacks the whole table. Only {@link SessionHost#findLostRows} reports it, with an empty key. */
         EXTRA_TABLE,
         /** The slice lacks a column. Only {@link SessionHost#findLostRows} reports it, with the column's name as the key. */
-        EXTRA_COLUMN
+        EXTRA_COLUMN,
+        /** The office will send a lost write again. Only {@link SessionHost#findLostRows} reports it, with its id and operations as the key. */
+        RESENT_WRITE,
+        /** A row that differs, and that such a write has inserted or updated. */
+        RESENT_ROW
     }
 
     /** One differing row. {@code inRelay} is true if the relay differs from the source, and false if the office does. */

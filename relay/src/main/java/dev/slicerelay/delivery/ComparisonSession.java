@@ -1,6 +1,8 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.AppliedWrite;
+import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Peer;
@@ -52,6 +54,9 @@ public final class ComparisonSession implements Link.Listener, ComparedOffice {
 
     @Override
     public byte[] requestAnswer(ComparisonQuery query) {
+        if (query.epochEnds() != null && !hello.peer().hasCapability(Capability.OFFICE_WRITES)) {
+            return AppliedWrite.encodeList(List.of());
+        }
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         link.execute(() -> {
             answer = result;

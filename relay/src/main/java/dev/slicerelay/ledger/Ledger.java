@@ -507,6 +507,29 @@ public final class Ledger {
         return writeCatchUp(view, from.horizon(), skippedTables, List.of(), builder);
     }
 
+    /** Returns what the office had of the row with {@code key} at the horizon of {@code pin}. */
+    public RecentRow findRecentRow(BatchWindow.Pin pin, String officeId, int table, byte[] key) {
+        int slot;
+        int tableId;
+        long head;
+        RecentRow current;
+        readLock.lock();
+        try {
+            slot = slices.findOfficeSlot(officeId);
+            int row = slices.findRow(table, key);
+            if (slot == Slices.NOT_FOUND || row == Slices.NOT_FOUND) {
+                return new RecentRow(row, RowImages.ABSENT);
+            }
+            boolean isInSlice = slices.getSets().containsOffice(slices.getSet(table, row), slot);
+            current = new RecentRow(row, isInSlice ? slices.getAddress(table, row) : RowImages.ABSENT);
+            tableId = slices.getTableId(table);
+            head = getHead().horizon();
+        } finally {
+            readLock.unlock();
+        }
+        return current.undoBatches(pin.getBatch(), head, tableId, slot);
+    }
+
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */
     public boolean isRowCurrent(String officeId, int table, byte[] key, long horizon) {
         readLock.lock();

@@ -13,6 +13,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableIds;
@@ -126,6 +127,7 @@ final class LocalOperations implements RelayOperations {
         for (int table = 0; table < rowCounts.length; table++) {
             result.put(tables.get(table).getDisplayName(), rowCounts[table]);
         }
+        result.remove(ReceiptTable.NAME);
         return result;
     }
 

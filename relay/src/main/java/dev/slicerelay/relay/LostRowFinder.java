@@ -11,6 +11,7 @@ import dev.slicerelay.edge.control.RemoteEdge;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.ComparisonQuery;
@@ -19,6 +20,7 @@ import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.writes.LostWrites;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -42,6 +44,7 @@ final class LostRowFinder {
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(45);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_OPERATIONS_LENGTH = 4096;
     private static final int BUCKET_DEPTH = 12;
     private static final int BUCKETS_PER_QUERY = 128;
 
@@ -61,17 +64,30 @@ final class LostRowFinder {
         String officeId = DeviceId.parseKey(key).officeId();
         try (ComparedOffice office = edge == null ? awaitOffice(key, parts) : edge.openComparison(key)) {
             Schema schema = office.start(definition.getOfficeSchema());
+            LostWrites writes = LostWrites.findWrites(source, officeId, office, schema);
+            writes.getWrites()
+                    .forEach(write -> parts.accept(List.of(new Difference(
+                            "",
+                            List.of(write.writeId(), abbreviateText(write.operations())),
+                            DifferenceKind.RESENT_WRITE,
+                            false))));
             SourceSlice.readSlice(source, definition, officeId, rows -> {
                 ProjectedSlice projected = new ProjectedSlice(schema, definition.getOfficeSchema(), rows);
                 try (ComparisonScanner slice =
                         new ComparisonScanner(schema, projected, new SpillBuffer(spillDirectory, 1 << 20))) {
                     for (int table = 0; table < schema.tables().size(); table++) {
-                        parts.accept(listExtraObjects(schema.getTable(table), table, projected));
-                        compareTable(schema.getTable(table), table, office, slice, parts);
+                        if (!ReceiptTable.isReceiptTable(schema.getTable(table))) {
+                            parts.accept(listExtraObjects(schema.getTable(table), table, projected));
+                            compareTable(schema.getTable(table), table, office, slice, writes, parts);
+                        }
                     }
                 }
             });
         }
+    }
+
+    private static String abbreviateText(String text) {
+        return text.length() <= MAX_OPERATIONS_LENGTH ? text : text.substring(0, MAX_OPERATIONS_LENGTH) + "...";
     }
 
     private ComparedOffice awaitOffice(String key, Consumer<List<Difference>> parts) {
@@ -111,6 +127,7 @@ final class LostRowFinder {
             int tableIndex,
             ComparedOffice office,
             ComparisonScanner slice,
+            LostWrites writes,
             Consumer<List<Difference>> parts) {
         int[] root = findDifferentBuckets(Scope.forTable(tableIndex), office, slice);
         int[] buckets = root.length == 0
@@ -125,10 +142,13 @@ final class LostRowFinder {
             ComparisonScanner.readKeys(table, new ByteReader(office.requestAnswer(query)))
                     .forEach((key, hash) -> {
                         if (!hash.equals(sliceHashes.get(key))) {
+                            List<String> keyValues = PostgresText.formatKey(table, key.array());
+                            DifferenceKind kind =
+                                    sliceHashes.containsKey(key) ? DifferenceKind.CHANGED : DifferenceKind.EXTRA;
                             differences.add(new Difference(
                                     table.getDisplayName(),
-                                    PostgresText.formatKey(table, key.array()),
-                                    sliceHashes.containsKey(key) ? DifferenceKind.CHANGED : DifferenceKind.EXTRA,
+                                    keyValues,
+                                    writes.hasWrittenRow(table, keyValues) ? DifferenceKind.RESENT_ROW : kind,
                                     false));
                         }
                     });

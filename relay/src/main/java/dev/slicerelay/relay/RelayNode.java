@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -150,10 +151,12 @@ public final class RelayNode implements AutoCloseable {
             Replica.LoadedStore store = replica.getLoadedStore();
             return store == null ? null : store.ledger();
         };
-        WriteService service = new WriteService(source, new LedgerHistory(ledgers), () -> {
+        BooleanSupplier hasReceipts = () -> {
             Ledger ledger = ledgers.get();
             return ledger != null && ReceiptTable.findTable(ledger.getSchema()).isPresent();
-        });
+        };
+        WriteService service =
+                new WriteService(source, new LedgerHistory(ledgers), hasReceipts, authenticator::findFirstHorizon);
         return new WriteStreams(authenticator::listWriteSigners, resources.addResource(service));
     }
 

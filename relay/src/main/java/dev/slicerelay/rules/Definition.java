@@ -1,6 +1,7 @@
 package dev.slicerelay.rules;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import java.time.Duration;
@@ -47,6 +48,13 @@ public record Definition(long id, Schema schema, int officesTable, boolean offic
         List<Table> tables =
                 officesTableReplicated ? schema.tables() : schema.tables().subList(0, officesTable);
         return new Schema(schema.catalogId(), WriteBinder.renameReceiptTable(tables), schema.foreignKeys());
+    }
+
+    /** Returns the source's own tables among those that exist at offices. */
+    public List<Table> listDeliveredTables() {
+        return getOfficeSchema().tables().stream()
+                .filter(table -> !ReceiptTable.isReceiptTable(table))
+                .toList();
     }
 
     /** Returns the distinct rules, in an order that does not depend on the rules file. */

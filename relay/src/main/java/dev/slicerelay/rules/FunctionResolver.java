@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,21 +48,7 @@ final class FunctionResolver {
     /** Returns the function that {@code name} denotes, or throws {@link RulesException}. {@code boundId} is 0 without a binding. */
     static SourceFunction resolveFunction(Connection connection, Name name, long boundId, SourceColumn officeId)
             throws SQLException {
-        List<SourceFunction> candidates = Sql.queryRows(
-                connection,
-                Sql.getResource(FunctionResolver.class, "read-functions.sql"),
-                FunctionResolver::readFunction,
-                name.text(),
-                boundId);
-        Predicate<SourceFunction> isBound = function -> function.id == boundId;
-        for (Predicate<SourceFunction> preference : List.of(
-                function -> listNames(function).anyMatch(name.text()::equalsIgnoreCase),
-                function -> listNames(function).anyMatch(name.text()::equals),
-                isBound)) {
-            if (candidates.stream().anyMatch(preference)) {
-                candidates = candidates.stream().filter(preference).toList();
-            }
-        }
+        List<SourceFunction> candidates = listCandidates(connection, name, boundId);
         if (candidates.size() != 1) {
             throw new RulesException(
                     name.line(),
@@ -81,6 +68,34 @@ final class FunctionResolver {
                             + officeId.type().name());
         }
         return function;
+    }
+
+    /** Returns the present name of the function with {@code boundId}, if no function has {@code name} any longer. */
+    static Optional<String> findNewName(Connection connection, Name name, long boundId) throws SQLException {
+        return listCandidates(connection, name, boundId).stream()
+                .filter(function -> listNames(function).noneMatch(name.text()::equalsIgnoreCase))
+                .map(function -> function.name.formatDisplayName())
+                .findFirst();
+    }
+
+    private static List<SourceFunction> listCandidates(Connection connection, Name name, long boundId)
+            throws SQLException {
+        List<SourceFunction> candidates = Sql.queryRows(
+                connection,
+                Sql.getResource(FunctionResolver.class, "read-functions.sql"),
+                FunctionResolver::readFunction,
+                name.text(),
+                boundId);
+        Predicate<SourceFunction> isBound = function -> function.id == boundId;
+        for (Predicate<SourceFunction> preference : List.of(
+                function -> listNames(function).anyMatch(name.text()::equalsIgnoreCase),
+                function -> listNames(function).anyMatch(name.text()::equals),
+                isBound)) {
+            if (candidates.stream().anyMatch(preference)) {
+                candidates = candidates.stream().filter(preference).toList();
+            }
+        }
+        return candidates;
     }
 
     private static Stream<String> listNames(SourceFunction function) {

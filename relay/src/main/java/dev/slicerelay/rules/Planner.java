@@ -7,6 +7,7 @@ import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.RulesPlan.OfficePlan;
 import dev.slicerelay.rules.RulesPlan.RowCounts;
@@ -86,6 +87,7 @@ public final class Planner {
                 offices.getDisplayName(),
                 allIds.size(),
                 IntStream.range(0, proposedTables.size())
+                        .filter(index -> !ReceiptTable.isReceiptTable(proposedTables.get(index)))
                         .mapToObj(index -> planTable(catalog, index))
                         .toList(),
                 removedTables.stream().map(Table::getDisplayName).toList(),
@@ -151,6 +153,7 @@ public final class Planner {
                         installed == null ? null : SliceQuery.evaluate(connection, installed, officeId, nowMicros)) {
             List<RowCounts> counts = new ArrayList<>();
             for (Table table : Stream.concat(proposedTables.stream(), removedTables.stream())
+                    .filter(other -> !ReceiptTable.isReceiptTable(other))
                     .toList()) {
                 OptionalInt newIndex = findTableIndex(proposedTables, table);
                 OptionalInt oldIndex = findTableIndex(installedTables, table);

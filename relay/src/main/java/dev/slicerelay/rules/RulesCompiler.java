@@ -235,8 +235,7 @@ public final class RulesCompiler {
     private Compilation createCompilation(Definition definition, Bindings.BoundOfficeId boundId) {
         Schema schema = definition.schema();
         definition
-                .getOfficeSchema()
-                .tables()
+                .listDeliveredTables()
                 .forEach(table -> current.deliveredTables().add(DeliveredTable.fromTable(table)));
         recordSchema(schema);
         return new Compilation(

@@ -153,6 +153,10 @@ public final class RulesFile {
         return writes;
     }
 
+    public int getRuleCount() {
+        return entries.size();
+    }
+
     public boolean hasWrites() {
         return !writes.isEmpty();
     }

@@ -17,7 +17,7 @@ import org.snakeyaml.engine.v2.nodes.SequenceNode;
 import org.snakeyaml.engine.v2.nodes.Tag;
 
 /**
- * Writes the current names of renamed tables, columns and enum labels into a rules file that was installed. The name of a
+ * Writes the current names of renamed tables, columns, functions and enum labels into a rules file that was installed. The name of a
  * dropped object stays, so that init reports it. The rules need not compile.
  */
 public final class RulesRewriter {
@@ -47,8 +47,11 @@ public final class RulesRewriter {
         // The uses of one anchor may need different names.
         String expanded = YamlEditor.expandAliases(text);
         YamlEditor editor = new YamlEditor(expanded);
-        new RulesRewriter(connection, Bindings.parseJson(bindings), editor)
-                .rewriteFile(YamlDocument.composeDocument(expanded));
+        Bindings parsed = Bindings.parseJson(bindings);
+        Node root = YamlDocument.composeDocument(expanded);
+        RulesRewriter rewriter = new RulesRewriter(connection, parsed, editor);
+        rewriter.rewriteFile(root);
+        rewriter.rewriteFunctions(connection, root, parsed);
         String rewritten = editor.formatText();
         return rewritten.equals(expanded) ? text : rewritten;
     }
@@ -87,6 +90,18 @@ public final class RulesRewriter {
                 rewriteTable(table);
                 rewriteColumns(toName(table), listScalars(entry.getValueNode(), "include_columns"));
                 rewriteExcludedColumns(toName(table), entry.getValueNode());
+            }
+        }
+    }
+
+    private void rewriteFunctions(Connection connection, Node root, Bindings bindings) throws SQLException {
+        for (Node entry : identities.isRestored() ? List.<Node>of() : listValues(root, "writes")) {
+            for (ScalarNode function : listScalars(entry, "function")) {
+                FunctionResolver.findNewName(
+                                connection,
+                                toName(function),
+                                bindings.functionIds().getOrDefault(function.getValue(), 0L))
+                        .ifPresent(name -> editor.replaceScalar(function, EntryText.quoteScalar(name)));
             }
         }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlReplica;
+import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.WriteStreams;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.AccessMessage;
@@ -226,6 +227,16 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
     public boolean mayBeLost(Message.Hello hello, boolean mayHaveLostPosition) {
         return !index.hasEndedSecret(hello.officeId(), Token.computeDigest(hello.secret())::equals)
                 && (replica.provesRevocations() || (mayHaveLostPosition && !index.hasRevokedOffice(hello.officeId())));
+    }
+
+    /** Returns the earliest {@link Grant#firstHorizon} of the tokens that may write for {@code officeId}. */
+    public long findFirstHorizon(String officeId) {
+        return index.listCredentials(officeId).stream()
+                .map(CredentialIndex.Credential::grant)
+                .filter(grant -> grant.scope() == Grant.Scope.SLICE)
+                .mapToLong(Grant::firstHorizon)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Returns the secrets that may sign writes of {@code officeId}. There are none while this relay could miss a revocation. */

@@ -84,7 +84,8 @@ final class AttemptPlanner {
         return switch (answer) {
             case YES -> Proof.PROVEN;
             case NO -> Proof.DISPROVEN;
-            case UNKNOWN -> maySearch || values.isEmpty() ? Proof.UNKNOWN : Proof.DEFERRED;
+            case UNKNOWN -> Proof.UNKNOWN;
+            case LATER -> Proof.DEFERRED;
         };
     }
 
@@ -92,19 +93,19 @@ final class AttemptPlanner {
         List<Integer> columnIds =
                 reference.parentColumns().stream().map(Column::id).toList();
         Answer answer = history.findAnswer(createQuestion(attempt, reference, columnIds, values), maySearch);
-        if (answer == Answer.YES || !maySearch) {
+        if (!maySearch) {
+            // Another spelling may still qualify.
+            return answer == Answer.YES ? answer : Answer.LATER;
+        } else if (answer == Answer.YES || answer == Answer.LATER) {
             return answer;
         }
-        // The values may be those of another unique key, or in another spelling. A missing row must look like a foreign
-        // one.
-        Optional<List<String>> key = readParentKey(reference, values);
-        return key.isPresent()
-                        && history.findAnswer(
-                                        createQuestion(attempt, reference, reference.parentKeyColumnIds(), key.get()),
-                                        true)
-                                == Answer.YES
-                ? Answer.YES
-                : answer;
+        // The values may be those of another unique key, or have another spelling.
+        Answer keyAnswer = readParentKey(reference, values)
+                .map(key -> history.findAnswer(
+                        createQuestion(attempt, reference, reference.parentKeyColumnIds(), key), true))
+                .orElse(answer);
+        // A missing row must look like a foreign one.
+        return keyAnswer == Answer.YES || keyAnswer == Answer.LATER ? keyAnswer : answer;
     }
 
     private static Question createQuestion(

@@ -28,7 +28,12 @@ final class LaneQueue {
     }
 
     synchronized void addSubmission(Submission submission) {
-        submissions.add(submission);
+        if (submission.hasBrieflyWaited()) {
+            // It must not queue behind the devices that a long transaction keeps waiting.
+            submissions.addFirst(submission);
+        } else {
+            submissions.addLast(submission);
+        }
         writeCount += submission.getWrites().size();
         if (submissions.size() == 1 || writeCount >= MAX_WRITE_COUNT) {
             notifyAll();

@@ -3,6 +3,8 @@ package dev.slicerelay.writes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.RecentRow;
+import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.ConfigurationException;
@@ -17,27 +19,60 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Answers from a relay's store for a row that is still in the slice, and from the office's catch-up for one that has left it. */
+/** Answers from the batches in memory for a recent position, and through the office's catch-up for an older one. */
 public final class LedgerHistory implements SliceHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerHistory.class);
     private static final int MAX_CACHED_KEY_COUNT = 2_000_000;
 
+    /** The most batches that an answer without a search undoes. */
+    private static final int MAX_QUICK_BATCH_COUNT = 512;
+
+    /** This many questions about one old position are a backlog, for which a catch-up is cheaper than the source's tests. */
+    private static final int BACKLOG_QUESTION_COUNT = 100;
+
     private final Supplier<@Nullable Ledger> ledgers;
-
-    /** The hashes of the keys that an office has lost since a position. A backlog of writes shares one position. */
-    private final Cache<Losses, LongSet> lostKeys = Caffeine.newBuilder()
+    private final SelectionLog selections = new SelectionLog();
+    private final Cache<Start, Difference> differences = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_KEY_COUNT)
-            .weigher((Losses _, LongSet keys) -> 100 + keys.size())
-            .expireAfterAccess(Duration.ofMinutes(1))
+            .weigher((Start _, Difference difference) -> 100 + difference.lostKeys.size())
+            .expireAfterWrite(Duration.ofSeconds(30))
             .build();
-
+    private final Cache<Start, AtomicInteger> questionCounts = Caffeine.newBuilder()
+            .maximumSize(10_000)
+            .expireAfterWrite(Duration.ofSeconds(5))
+            .build();
     private final Cache<Long, BitSet> alwaysSelectedTables =
             Caffeine.newBuilder().maximumSize(2).build();
 
-    private record Losses(String officeId, Position position, long definitionId, long tableId) {}
+    private record Start(String officeId, Position position, long definitionId, int table) {}
+
+    /** How an office's rows of one table differ between a {@link Start} and {@code end}. {@code lostKeys} has hashes. */
+    private record Difference(Position end, RoaringBitmap gainedRows, LongSet lostKeys) implements DifferenceSink {
+        static Difference createEmpty(Position end) {
+            return new Difference(end, new RoaringBitmap(), new LongOpenHashSet());
+        }
+
+        @Override
+        public void insertRow(int table, int row, long address) {
+            gainedRows.add(row);
+        }
+
+        @Override
+        public void updateRow(int table, int row, long oldAddress, long newAddress) {}
+
+        @Override
+        public void deleteKey(int table, byte[] key) {
+            lostKeys.add(Hashing.hashBytes(key));
+        }
+    }
 
     /** {@code ledgers} gives the present ledger, or null while the relay has no store. */
     public LedgerHistory(Supplier<@Nullable Ledger> ledgers) {
@@ -45,11 +80,32 @@ public final class LedgerHistory implements SliceHistory {
     }
 
     @Override
+    public void followChanges() {
+        Ledger ledger = ledgers.get();
+        if (ledger != null) {
+            selections.followLedger(ledger);
+        }
+    }
+
+    @Override
     public Answer findAnswer(Question question, boolean maySearch) {
         Ledger ledger = ledgers.get();
-        if (ledger == null) {
-            return Answer.UNKNOWN;
+        if (ledger == null || ledger.getHead().horizon() < question.position().horizon()) {
+            return Answer.LATER;
         }
+        try {
+            Answer answer = findAnswer(ledger, question, maySearch);
+            return ledger.hasSuccessor() ? Answer.LATER : answer;
+        } catch (RuntimeException e) {
+            // Table indexes and layouts have changed under the reader.
+            if (ledger.hasSuccessor()) {
+                return Answer.LATER;
+            }
+            throw e;
+        }
+    }
+
+    private Answer findAnswer(Ledger ledger, Question question, boolean maySearch) {
         Definition definition = ledger.getDefinition();
         List<Table> tables = ledger.getSchema().tables();
         int table = IntStream.range(0, tables.size())
@@ -57,40 +113,93 @@ public final class LedgerHistory implements SliceHistory {
                 .findFirst()
                 .orElse(-1);
         if (table < 0) {
-            return maySearch ? Answer.NO : Answer.UNKNOWN;
+            return Answer.NO;
         }
         byte[] key = encodeKey(tables.get(table), question);
-        if (key == null || ledger.getHead().horizon() < question.position().horizon()) {
-            return Answer.UNKNOWN;
-        }
         boolean isSliceEnough = !question.needsSelection()
                 || findAlwaysSelectedTables(definition).get(table);
-        Answer answer = isSliceEnough || maySearch
-                ? findMembership(ledger, question, definition, table, key, maySearch)
-                : Answer.UNKNOWN;
-        // The table's index may have changed meanwhile.
-        return ledger.hasSuccessor() || (answer == Answer.YES && !isSliceEnough) ? Answer.UNKNOWN : answer;
-    }
-
-    private Answer findMembership(
-            Ledger ledger, Question question, Definition definition, int table, byte[] key, boolean maySearch) {
-        if (ledger.isRowCurrent(question.officeId(), table, key, Long.MAX_VALUE)) {
-            return Answer.YES;
-        }
-        Losses losses = new Losses(question.officeId(), question.position(), definition.id(), question.tableId());
-        LongSet cached = lostKeys.getIfPresent(losses);
-        if (cached != null && cached.contains(Hashing.hashBytes(key))) {
-            return Answer.YES;
-        }
-        LongSet keys = maySearch ? findLostKeys(ledger, losses, table) : null;
-        if (keys == null) {
+        if (key == null || question.position().equals(Position.NONE) || !ledger.matchesPosition(question.position())) {
             return Answer.UNKNOWN;
         }
-        lostKeys.put(losses, keys);
-        return keys.contains(Hashing.hashBytes(key))
-                        || ledger.isRowCurrent(question.officeId(), table, key, Long.MAX_VALUE)
-                ? Answer.YES
-                : Answer.NO;
+        Start start = new Start(question.officeId(), question.position(), definition.id(), table);
+        if (isSliceEnough) {
+            return findMembership(ledger, start, key, maySearch);
+        } else if (!maySearch) {
+            return Answer.LATER;
+        }
+        Answer selection = selections.findSelection(
+                ledger, question.officeId(), table, key, question.position().horizon());
+        return selection == Answer.UNKNOWN && findMembership(ledger, start, key, true) == Answer.NO
+                ? Answer.NO
+                : selection;
+    }
+
+    private Answer findMembership(Ledger ledger, Start start, byte[] key, boolean maySearch) {
+        Answer answer = applyDifference(ledger, start, Difference.createEmpty(start.position), key, maySearch);
+        Difference cached = answer == Answer.LATER ? differences.getIfPresent(start) : null;
+        if (cached != null) {
+            answer = applyDifference(ledger, start, cached, key, maySearch);
+        }
+        if (answer != Answer.LATER) {
+            return answer;
+        }
+        if (maySearch) {
+            Difference computed = computeDifference(ledger, start);
+            return computed == null ? Answer.UNKNOWN : applyDifference(ledger, start, computed, key, true);
+        }
+        if (questionCounts.get(start, _ -> new AtomicInteger()).incrementAndGet() == BACKLOG_QUESTION_COUNT) {
+            Thread.startVirtualThread(() -> prepareBacklog(ledger, start));
+        }
+        return Answer.LATER;
+    }
+
+    /** Returns {@link Answer#LATER} if the end of {@code difference} is no longer recent. */
+    private static Answer applyDifference(
+            Ledger ledger, Start start, Difference difference, byte[] key, boolean maySearch) {
+        if (difference.lostKeys.contains(Hashing.hashBytes(key))) {
+            return Answer.YES;
+        }
+        long horizon = difference.end.horizon();
+        if (!maySearch && ledger.getHead().horizon() - horizon > MAX_QUICK_BATCH_COUNT) {
+            return Answer.LATER;
+        }
+        try (BatchWindow.Pin pin = ledger.pinHorizon(horizon)) {
+            if (pin == null
+                    || !pin.getPosition().equals(difference.end)
+                    || ledger.findTablesToCompare(difference.end).get(start.table)) {
+                return Answer.LATER;
+            }
+            RecentRow row = ledger.findRecentRow(pin, start.officeId, start.table, key);
+            return row.isInSlice() && !difference.gainedRows.contains(row.row()) ? Answer.YES : Answer.NO;
+        }
+    }
+
+    private void prepareBacklog(Ledger ledger, Start start) {
+        try {
+            var _ = computeDifference(ledger, start);
+        } catch (RuntimeException e) {
+            LOG.debug("Cannot compute the catch-up for the writes of office {}", start.officeId, e);
+        }
+    }
+
+    /** Returns null if the ledger does not reach back to {@code start}. */
+    private @Nullable Difference computeDifference(Ledger ledger, Start start) {
+        if (ledger.findTablesToCompare(start.position).get(start.table)) {
+            return null;
+        }
+        BitSet skippedTables = new BitSet();
+        skippedTables.set(0, ledger.getSchema().tables().size());
+        skippedTables.clear(start.table);
+        try (SliceView view = ledger.openView(start.officeId)) {
+            Difference difference = Difference.createEmpty(view.getPosition());
+            if (!ledger.writeCatchUp(view, start.position.horizon(), skippedTables, List.of(), difference)) {
+                return null;
+            }
+            if (!ledger.hasSuccessor()) {
+                differences.put(start, difference);
+            }
+            return difference;
+        }
     }
 
     private BitSet findAlwaysSelectedTables(Definition definition) {
@@ -117,37 +226,6 @@ public final class LedgerHistory implements SliceHistory {
             return PostgresText.formatKey(table, key).equals(values) ? key : null;
         } catch (ConfigurationException _) {
             return null;
-        }
-    }
-
-    private static @Nullable LongSet findLostKeys(Ledger ledger, Losses losses, int table) {
-        if (losses.position.equals(Position.NONE)
-                || !ledger.matchesPosition(losses.position)
-                || ledger.findTablesToCompare(losses.position).get(table)) {
-            return null;
-        }
-        BitSet skippedTables = new BitSet();
-        skippedTables.set(0, ledger.getSchema().tables().size());
-        skippedTables.clear(table);
-        LongSet keys = new LongOpenHashSet();
-        DifferenceSink sink = new DifferenceSink() {
-            @Override
-            public void insertRow(int tableIndex, int row, long address) {}
-
-            @Override
-            public void updateRow(int tableIndex, int row, long oldAddress, long newAddress) {}
-
-            @Override
-            public void deleteKey(int tableIndex, byte[] key) {
-                keys.add(Hashing.hashBytes(key));
-            }
-        };
-        try (SliceView view = ledger.openView(losses.officeId)) {
-            long horizon = losses.position.horizon();
-            return horizon == view.getPosition().horizon()
-                            || ledger.writeCatchUp(view, horizon, skippedTables, List.of(), sink)
-                    ? keys
-                    : null;
         }
     }
 }

@@ -22,6 +22,9 @@ import java.util.function.Function;
  * now. No schema has a table that only goes up, so there a name denotes what it does now, or else what it last did. Not thread-safe.
  */
 final class NameScope {
+    /** An office can spell one name in many ways. */
+    private static final int MAX_CACHED_NAME_COUNT = 10_000;
+
     private final WriteRules rules;
 
     /** The tables of each version of the names, in the order of preference. */
@@ -53,6 +56,10 @@ final class NameScope {
     }
 
     WritableTable resolveTable(String name) {
+        if (tablesByName.size() + columnsByName.size() > MAX_CACHED_NAME_COUNT) {
+            tablesByName.clear();
+            columnsByName.clear();
+        }
         return tablesByName.computeIfAbsent(
                 name,
                 _ -> findMatch(name, tables, NameScope::listTableNames)

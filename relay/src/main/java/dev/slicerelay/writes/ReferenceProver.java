@@ -11,7 +11,7 @@ interface ReferenceProver {
         DISPROVEN,
         /** The ledger cannot tell. */
         UNKNOWN,
-        /** The ledger has not been asked, which is expensive and rarely needed. */
+        /** The ledger has not been searched, which is expensive and rarely needed, or cannot answer yet. */
         DEFERRED
     }
 

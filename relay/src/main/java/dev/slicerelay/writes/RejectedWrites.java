@@ -6,6 +6,8 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
@@ -46,15 +48,28 @@ public final class RejectedWrites implements AutoCloseable {
         session = new WriteSession(source, new SourceRules.Cache(source), SliceHistory.EMPTY, Lane.SLOW);
     }
 
-    /** Returns the number of rejected writes of each office that has one. The source has format 7. */
-    public static Map<String, Long> countByOffice(Connection connection) throws SQLException {
-        Map<String, Long> counts = new HashMap<>();
-        Sql.queryRows(
-                        connection,
-                        "SELECT office_id, count(*) FROM slicerelay.rejected_write GROUP BY office_id",
-                        row -> Map.entry(row.getString(1), row.getLong(2)))
-                .forEach(count -> counts.put(count.getKey(), count.getValue()));
+    /** Returns the number of rejected writes of each device that has one. */
+    public static Map<DeviceId, Long> countByDevice(Connection connection) throws SQLException {
+        Map<DeviceId, Long> counts = new HashMap<>();
+        if (SourceFormat.readFormat(connection).isAtLeast(SourceFormat.V7)) {
+            Sql.queryRows(
+                            connection,
+                            "SELECT office_id, device, count(*) FROM slicerelay.rejected_write GROUP BY office_id, device",
+                            row -> Map.entry(new DeviceId(row.getString(1), row.getString(2)), row.getLong(3)))
+                    .forEach(count -> counts.put(count.getKey(), count.getValue()));
+        }
         return counts;
+    }
+
+    /** Returns the warning for a result of {@link #countByDevice}, unless that is empty. */
+    public static Optional<Warning> createWarning(Map<DeviceId, Long> counts) {
+        return counts.values().stream()
+                .reduce(Long::sum)
+                .map(
+                        total -> new Warning(
+                                Warning.Kind.WRITES_REJECTED,
+                                "The source has rejected " + total
+                                        + " of the offices' writes. Run \"slicerelay writes list\", and retry or discard them."));
     }
 
     /** Visits the writes in the order of their first rejection. A null {@code officeId} or {@code device} matches any. */

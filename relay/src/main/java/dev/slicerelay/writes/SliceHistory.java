@@ -13,7 +13,9 @@ public interface SliceHistory {
     enum Answer {
         YES,
         NO,
-        UNKNOWN
+        UNKNOWN,
+        /** The answer needs a search, or the relay is behind or changing its definition. */
+        LATER
     }
 
     /**
@@ -33,9 +35,9 @@ public interface SliceHistory {
         }
     }
 
-    /**
-     * Answers yes only if the row qualified at the position, or at a later one that the office could have had instead. Without
-     * {@code maySearch}, it takes microseconds and never answers no.
-     */
+    /** Without {@code maySearch}, this takes microseconds. */
     Answer findAnswer(Question question, boolean maySearch);
+
+    /** Must run every few seconds. */
+    default void followChanges() {}
 }

@@ -11,6 +11,7 @@ import dev.slicerelay.source.Sql;
 import dev.slicerelay.source.StatementPipeline;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,15 @@ record SourceRules(
 
     /** Shares one instance between threads, until one of them finds it outdated. Thread-safe. */
     static final class Cache {
+        private static final Duration REFUSAL_LIFETIME = Duration.ofMillis(500);
+
         private final Source source;
         private @Nullable SourceRules current;
+
+        /** Spares the source a compilation for each upload while the rules do not fit. */
+        private @Nullable ConfigurationException refusal;
+
+        private long refusalNanos;
 
         Cache(Source source) {
             this.source = source;
@@ -40,7 +48,16 @@ record SourceRules(
 
         synchronized SourceRules getRules() throws SQLException {
             if (current == null) {
-                current = readRules(source);
+                if (refusal != null && System.nanoTime() - refusalNanos < REFUSAL_LIFETIME.toNanos()) {
+                    throw refusal;
+                }
+                try {
+                    current = readRules(source);
+                } catch (ConfigurationException e) {
+                    refusal = e;
+                    refusalNanos = System.nanoTime();
+                    throw e;
+                }
             }
             return current;
         }

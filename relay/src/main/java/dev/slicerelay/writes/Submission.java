@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The undecided writes of one call, and what has kept the first from being decided. The worker that has taken it owns it. */
 final class Submission {
-    /** A write is rejected after this many transient errors, which takes about half a minute. */
-    private static final int MAX_FAILURE_COUNT = 12;
+    /** A write is rejected after this many transient errors, which takes about ten seconds. */
+    private static final int MAX_FAILURE_COUNT = 9;
 
     private static final int INITIAL_BACKOFF_MILLIS = 20;
     private static final int MAX_LOCK_BACKOFF_MILLIS = 1000;
@@ -85,8 +85,11 @@ final class Submission {
             }
             case UNPROVEN -> {
                 // A search of the ledger can take as long as a catch-up.
-                searchesLedger = true;
                 leaveSharedLane();
+                if (searchesLedger) {
+                    return computeBackoff(waitCount++, MAX_LOCK_BACKOFF_MILLIS);
+                }
+                searchesLedger = true;
             }
         }
         return Duration.ZERO;
@@ -96,6 +99,11 @@ final class Submission {
     Duration recordFailure() {
         leaveSharedLane();
         return computeBackoff(failureCount++, MAX_FAILURE_BACKOFF_MILLIS);
+    }
+
+    /** Returns whether the first write has just left the shared lane. */
+    boolean hasBrieflyWaited() {
+        return lane == Lane.CONTENDED && failureCount == 0 && (waitCount == 1 || (waitCount == 0 && searchesLedger));
     }
 
     int getFailureCount() {

@@ -32,6 +32,7 @@ final class WriteMaintenance {
 
     private final Source source;
     private final SourceRules.Cache cache;
+    private final SliceHistory history;
     private final BooleanSupplier hasReceipts;
 
     /** The number that each device has reported last. */
@@ -40,9 +41,10 @@ final class WriteMaintenance {
     private final Map<Device, Long> dueNumbers = new ConcurrentHashMap<>();
     private boolean hasExpiredRows;
 
-    WriteMaintenance(Source source, SourceRules.Cache cache, BooleanSupplier hasReceipts) {
+    WriteMaintenance(Source source, SourceRules.Cache cache, SliceHistory history, BooleanSupplier hasReceipts) {
         this.source = source;
         this.cache = cache;
+        this.history = history;
         this.hasReceipts = hasReceipts;
     }
 
@@ -69,21 +71,26 @@ final class WriteMaintenance {
 
     private void runPeriod(long period) {
         try {
+            history.followChanges();
             SourceRules rules = cache.getRules();
             try (Connection connection = source.getConnection()) {
-                recordWatermarks(connection, rules);
+                requireCurrent(connection, rules);
                 deleteSettledReceipts(connection, period);
                 if (hasExpiredRows || period % PERIODS_PER_EXPIRY == 0) {
                     hasExpiredRows = deleteExpiredRows(connection) == EXPIRY_ROW_COUNT;
                 }
+                LostKeys.recordWatermarks(connection, rules);
             }
         } catch (SQLException | ConfigurationException e) {
             // The feed reports an unreachable source and rules that do not fit.
             LOG.debug("Cannot maintain the tables of office writes", e);
+        } catch (RuntimeException e) {
+            // A change of the definition can interrupt the reading of batches.
+            LOG.info("Cannot maintain the state of office writes, will retry: {}", e.toString());
         }
     }
 
-    private void recordWatermarks(Connection connection, SourceRules rules) throws SQLException {
+    private void requireCurrent(Connection connection, SourceRules rules) throws SQLException {
         try (StatementPipeline pipeline = new StatementPipeline(connection)) {
             rules.addCheck(pipeline);
             var _ = pipeline.readRows(_ -> true);
@@ -91,7 +98,6 @@ final class WriteMaintenance {
             cache.discardRules(rules);
             throw e;
         }
-        LostKeys.recordWatermarks(connection, rules);
     }
 
     /** Each device has its turn in one of several periods, so that the deletes reach relays and offices evenly. */

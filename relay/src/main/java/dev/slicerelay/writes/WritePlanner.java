@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the operations of one write into statements that enforce the rules, or throws {@link RejectedException}. */
 final class WritePlanner {
+    /** The source prepares each distinct statement, which takes its memory. */
+    private static final int MAX_STATEMENT_COUNT = 1000;
+
     private final Context context;
     private final NameScope names;
     private final List<Step> steps = new ArrayList<>();
@@ -79,6 +82,13 @@ final class WritePlanner {
             } catch (RejectedException e) {
                 throw e.inOperation(planner.planned.size());
             }
+        }
+        if (planner.steps.size() > MAX_STATEMENT_COUNT
+                && planner.steps.stream().map(Step::formatSql).distinct().count() > MAX_STATEMENT_COUNT) {
+            throw new RejectedException(
+                    Cause.TOO_LARGE,
+                    "the write has more than " + MAX_STATEMENT_COUNT
+                            + " different combinations of a table and columns");
         }
         List<OperationResult> results = new ArrayList<>();
         int offset = 0;

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class WriteService implements WriteSink, AutoCloseable {
     private final Source source;
     private final SliceHistory history;
     private final BooleanSupplier hasReceipts;
+    private final ToLongFunction<String> firstHorizons;
     private final SourceRules.Cache rules;
     private final WriteMaintenance maintenance;
     private final Map<Lane, LaneQueue> queues = new EnumMap<>(Lane.class);
@@ -46,13 +48,20 @@ public final class WriteService implements WriteSink, AutoCloseable {
     private final Cache<Device, Lane> lanes =
             Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
 
-    /** {@code hasReceipts} tells whether the relay's definition has the table of receipts, without which no office can write. */
-    public WriteService(Source source, SliceHistory history, BooleanSupplier hasReceipts) {
+    /**
+     * Starts the workers.
+     *
+     * @param hasReceipts tells whether the relay's definition has the table of receipts, without which no office can write
+     * @param firstHorizons gives the horizon since which an office id has belonged to its present branch
+     */
+    public WriteService(
+            Source source, SliceHistory history, BooleanSupplier hasReceipts, ToLongFunction<String> firstHorizons) {
+        this.firstHorizons = firstHorizons;
         this.source = source;
         this.history = history;
         this.hasReceipts = hasReceipts;
         rules = new SourceRules.Cache(source);
-        maintenance = new WriteMaintenance(source, rules, hasReceipts);
+        maintenance = new WriteMaintenance(source, rules, history, hasReceipts);
         for (Lane lane : Lane.values()) {
             queues.put(lane, new LaneQueue(lane));
             for (int index = 0; index < lane.connectionCount; index++) {
@@ -70,7 +79,7 @@ public final class WriteService implements WriteSink, AutoCloseable {
     public CompletableFuture<Void> submitWrites(
             String officeId, String deviceName, List<OfficeWrite> writes, long settledNumber) {
         if (!hasReceipts.getAsBoolean()) {
-            return refuseWrites("the relay's rules have no \"writes\" section");
+            return refuseWrites("the relay is not ready, or its rules have no \"writes\" section");
         }
         Device device = new Device(officeId, deviceName);
         maintenance.settleReceipts(device, settledNumber);
@@ -86,7 +95,8 @@ public final class WriteService implements WriteSink, AutoCloseable {
         }
         queuedBytes.addAndGet(byteCount);
         Lane lane = Objects.requireNonNullElse(lanes.getIfPresent(device), Lane.SHARED);
-        Submission submission = new Submission(device, List.copyOf(writes), 0, lane, decisions.get(device));
+        Submission submission = new Submission(
+                device, List.copyOf(writes), firstHorizons.applyAsLong(officeId), lane, decisions.get(device));
         var _ = submission.result.whenComplete((_, _) -> queuedBytes.addAndGet(-byteCount));
         getQueue(lane).addSubmission(submission);
         return submission.result;

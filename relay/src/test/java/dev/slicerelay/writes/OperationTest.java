@@ -1,5 +1,6 @@
 package dev.slicerelay.writes;
 
+import static dev.slicerelay.writes.WriteFixture.GAPLESS_KEYS;
 import static dev.slicerelay.writes.WriteFixture.SHOP_RULES;
 import static dev.slicerelay.writes.WriteFixture.SHOP_SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,7 +27,7 @@ class OperationTest {
 
     @Test
     void appliesEveryKindOfOperation() throws SQLException {
-        fixture.install(SHOP_SCHEMA, SHOP_RULES);
+        fixture.install(SHOP_SCHEMA + GAPLESS_KEYS, SHOP_RULES);
 
         assertThat(fixture.decideWrite("1", """
                 [{'insert': 'sales_order', 'values': {'customer_id': 1}},
@@ -49,7 +50,7 @@ class OperationTest {
 
     @Test
     void failureRollsBackOnlyItsOwnWriteAndHidesTheServersText() throws Exception {
-        fixture.install(SHOP_SCHEMA, SHOP_RULES);
+        fixture.install(SHOP_SCHEMA + GAPLESS_KEYS, SHOP_RULES);
         String order = "{'insert': 'sales_order', 'values': {'customer_id': 1, 'note': 'NOTE'}}";
         OfficeWrite failing = fixture.createWrite("[" + order.replace("NOTE", "second")
                 + ", {'update': 'stock', 'key': {'branch_id': 1, 'product_id': 1}, 'add': {'quantity': -11}}]");
@@ -62,7 +63,7 @@ class OperationTest {
                 .containsExactly(
                         "applied [{'id':1}]",
                         "rejected source_error: operation 1: a check constraint is violated (SQLSTATE 23514, constraint stock_not_negative)",
-                        "applied [{'id':3}]");
+                        "applied [{'id':2}]");
         assertThat(source.queryRows("SELECT note FROM sales_order ORDER BY id")).containsExactly("first", "third");
         assertThat(fixture.findRejectedWrite(failing).serverMessage()).contains("Failing row contains (1, 1, -1)");
 
@@ -74,7 +75,7 @@ class OperationTest {
     @Test
     void deferredConstraintRejectsOnlyTheWriteThatViolatesIt() throws SQLException {
         fixture.install(
-                SHOP_SCHEMA
+                SHOP_SCHEMA + GAPLESS_KEYS
                         + "ALTER TABLE customer ADD CONSTRAINT one_email UNIQUE (email) DEFERRABLE INITIALLY DEFERRED",
                 SHOP_RULES);
         String insert = "{'insert': 'customer', 'values': {'email': 'a'}}";
@@ -115,7 +116,7 @@ class OperationTest {
                         receipt -> assertThat(receipt).contains("missing_input", "has no 'note'"));
 
         OfficeWrite otherDevice = fixture.createWrite(line.replace("ID", "good"));
-        WriteFixture.awaitResult(fixture.getRelay(0).submitWrites("1", "till-2", List.of(otherDevice), 0));
+        WriteFixture.awaitResult(fixture.submitWrites(0, "1", "till-2", List.of(otherDevice)));
         assertThat(fixture.readReceipt(otherDevice)).contains("no earlier write of this device");
     }
 

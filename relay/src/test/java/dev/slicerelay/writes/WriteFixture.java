@@ -10,13 +10,18 @@ import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.Queries;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -41,6 +46,14 @@ final class WriteFixture implements AfterEachCallback {
             INSERT INTO stock VALUES (1, 1, 10), (2, 1, 20), (2, 2, 20);
             """;
 
+    /** A repeated attempt leaves gaps in a sequence, so a test that expects certain keys generates them in the transaction. */
+    static final String GAPLESS_KEYS = Stream.of("customer", "sales_order", "order_line", "till_event")
+            .map(table -> """
+                    CREATE FUNCTION next_{table}_id() RETURNS integer LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(max(id), 0) + 1 FROM {table}; END';
+                    ALTER TABLE {table} ALTER id DROP IDENTITY IF EXISTS, ALTER id SET DEFAULT next_{table}_id();
+                    """.replace("{table}", table))
+            .collect(Collectors.joining());
+
     static final String SHOP_SELECTION = """
             offices: branch
             rules:
@@ -63,8 +76,10 @@ final class WriteFixture implements AfterEachCallback {
               - {function: cancel_order}
             """;
 
-    final Database database = PostgresServer.getShared().createDatabase();
-    final Source source = Source.open(database.jdbcUrl());
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    final Database database;
+    final Source source;
 
     /** What the ledger answers. */
     volatile SliceHistory history = (_, maySearch) -> maySearch ? SliceHistory.Answer.NO : SliceHistory.Answer.UNKNOWN;
@@ -73,6 +88,15 @@ final class WriteFixture implements AfterEachCallback {
     private final AtomicLong nonces = new AtomicLong();
     private long namesId;
     private Position position = Position.NONE;
+
+    WriteFixture() {
+        this(PostgresServer.getShared());
+    }
+
+    WriteFixture(PostgresServer server) {
+        database = server.createDatabase();
+        source = Source.open(database.jdbcUrl());
+    }
 
     void install(String schema, String rules) throws SQLException {
         database.execute(schema);
@@ -97,7 +121,7 @@ final class WriteFixture implements AfterEachCallback {
     synchronized WriteService getRelay(int index) {
         while (services.size() <= index) {
             services.add(new WriteService(
-                    source, (question, maySearch) -> history.findAnswer(question, maySearch), () -> true));
+                    source, (question, maySearch) -> history.findAnswer(question, maySearch), () -> true, _ -> 0));
         }
         return services.get(index);
     }
@@ -116,7 +140,44 @@ final class WriteFixture implements AfterEachCallback {
     }
 
     CompletableFuture<Void> submitWrites(String officeId, OfficeWrite... writes) {
-        return getRelay(0).submitWrites(officeId, "", List.of(writes), 0);
+        return submitWrites(0, officeId, "", List.of(writes));
+    }
+
+    CompletableFuture<Void> submitWrites(int relay, String officeId, String device, List<OfficeWrite> writes) {
+        return submitWrites(relay, officeId, device, writes, 0);
+    }
+
+    CompletableFuture<Void> submitWrites(
+            int relay, String officeId, String device, List<OfficeWrite> writes, long settledNumber) {
+        return getRelay(relay).submitWrites(officeId, device, writes, settledNumber);
+    }
+
+    void settleReceipts(String officeId, long number) {
+        awaitResult(submitWrites(0, officeId, "", List.of(), number));
+    }
+
+    /** Ends the present history, and begins the next, as a restore does. */
+    void acceptHistory() throws SQLException {
+        new Installer(source).acceptHistory();
+        new Installer(source)
+                .install(RulesFile.parse(
+                        Installation.findRulesText(source, false).orElseThrow()));
+    }
+
+    Connection beginTransaction(String sql) throws SQLException {
+        Connection connection = database.connect();
+        connection.setAutoCommit(false);
+        Queries.execute(connection, sql);
+        return connection;
+    }
+
+    void awaitCondition(String query) {
+        Polling.waitUntil(query, TIMEOUT, () -> database.queryLong("SELECT (" + query + ")::integer") == 1);
+    }
+
+    void awaitLockWait() {
+        awaitCondition(
+                "SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'");
     }
 
     /** Returns the receipt of each write, as {@code STATE REASON} or {@code applied RESULT}. */
@@ -139,7 +200,7 @@ final class WriteFixture implements AfterEachCallback {
     }
 
     static void awaitResult(CompletableFuture<?> future) {
-        assertThat(future).succeedsWithin(2, TimeUnit.MINUTES);
+        assertThat(future).succeedsWithin(TIMEOUT);
     }
 
     List<RejectedWrite> listRejectedWrites() throws SQLException, InterruptedException {
@@ -167,6 +228,10 @@ final class WriteFixture implements AfterEachCallback {
 
     @Override
     public void afterEach(ExtensionContext context) {
+        close();
+    }
+
+    void close() {
         services.forEach(WriteService::close);
         source.close();
     }

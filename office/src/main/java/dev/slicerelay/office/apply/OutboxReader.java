@@ -1,6 +1,8 @@
 package dev.slicerelay.office.apply;
 
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.AppliedWrite;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,6 +24,9 @@ public interface OutboxReader extends AutoCloseable {
 
     /** Returns the write, unless the outbox no longer has it. */
     Optional<OfficeWrite> findWrite(long nonce);
+
+    /** Returns, in order, the applied writes that are not known to lie in the history with {@code epochEnds}. */
+    List<AppliedWrite> listLostWrites(List<Position> epochEnds);
 
     @Override
     void close();

@@ -6,6 +6,7 @@ import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.OutboxReader;
+import dev.slicerelay.protocol.AppliedWrite;
 import dev.slicerelay.protocol.Message.WriteBatch;
 import dev.slicerelay.protocol.Message.WriteResult;
 import dev.slicerelay.protocol.MessageCodec;
@@ -197,6 +198,11 @@ class WriteUploaderTest {
         @Override
         public List<Long> listPendingNonces(int limit) {
             return pending.keySet().stream().limit(limit).toList();
+        }
+
+        @Override
+        public List<AppliedWrite> listLostWrites(List<Position> epochEnds) {
+            return List.of();
         }
 
         @Override

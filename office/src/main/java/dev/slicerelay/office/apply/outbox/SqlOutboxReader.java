@@ -10,11 +10,13 @@ import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.OutboxStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.protocol.AppliedWrite;
 import dev.slicerelay.protocol.Message.WriteBatch;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,6 +100,22 @@ public final class SqlOutboxReader implements OutboxReader {
         try {
             return session.queryList(WRITE_QUERY, result -> readWrite(nonce, result), nonce).stream()
                     .findAny();
+        } catch (SQLException e) {
+            throw convertError(e);
+        }
+    }
+
+    @Override
+    public List<AppliedWrite> listLostWrites(List<Position> epochEnds) {
+        String lastHorizon = epochEnds.stream()
+                .map(end -> " WHEN e.settled_epoch = " + end.epoch() + " THEN " + end.horizon())
+                .collect(Collectors.joining("", "CASE WHEN e.receipt_number IS NULL THEN -1", " ELSE -1 END"));
+        try {
+            return session.queryList(
+                    "SELECT o.write_id, o.operations, coalesce(o.result, '') FROM slicerelay_outbox_entry e"
+                            + " JOIN slicerelay_outbox o ON o.sequence = e.sequence WHERE o.state = 'applied'"
+                            + " AND coalesce(e.settled_horizon, 0) > " + lastHorizon + " ORDER BY e.sequence",
+                    result -> new AppliedWrite(result.getString(1), result.getString(2), result.getString(3)));
         } catch (SQLException e) {
             throw convertError(e);
         }

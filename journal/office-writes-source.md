@@ -1,0 +1,49 @@
+# Deciding office writes at the source
+
+## Problem
+
+Thousands of writes a second from 1,500 offices must each be applied once, in their device's order, and only where the rules permit, at no
+more than 1.5 times the source CPU of ordinary clients. Relays are stateless and may race or lag. No earlier code existed, so the options below
+were compared by reasoning, and only the chosen design was built and measured.
+
+## Receipts
+
+| Option | Outcome |
+|---|---|
+| One captured table for 90 days | 4,000 writes a second are 31 billion rows in every relay's store. Rejected. |
+| Receipts that expire after a minute | An office that disconnects after sending gets the rows without the receipt, and its merged view shows the write twice. Rejected. |
+| A ring of receipts for each device, without acknowledgements | A backlog needs a window of over 2,000 writes, which is 40 million rows or more for 20,000 offices. Rejected. |
+| An answer in the session | The office could not tell whether a delivery includes the write without delaying the delivery. Rejected. |
+| **An uncaptured log, and captured receipts that the device acknowledges** | A duplicate gets a new receipt from the log, so an early deletion only costs a repeated upload. |
+
+Receipts are keyed by a random nonce of the outbox row. With `write_id` as the key, a restored till that reuses an id would show the earlier
+sale's receipt as its own. Their numbers are times, because a restore rewinds a sequence.
+
+## Execution
+
+pgjdbc pipelines a batch of one statement only. A string of several statements is prepared by its whole text, so each mixture of writes would be
+prepared anew, and an error loses the results before it. One generic PL/pgSQL function therefore runs `EXECUTE` on statements that are prepared
+in SQL, with one exception block for each write. In a profile of a backlog, the parser's own function had 1% of the backend's samples and
+PL/pgSQL 4%, with the capture triggers. No function had more than 7%, so generating a function for each statement would gain little.
+
+A transaction has at most 56 writes. PostgreSQL caches 64 subtransactions for each backend, and beyond that every snapshot consults `pg_subtrans`.
+
+## Permissions
+
+The relay's store answers in a microsecond, but it lags, and takes no lock. SQL is exact, but a test of whether a product is in a slice can
+visit all its order lines. So updates and deletes are always tested in SQL, under `FOR SHARE`. An insert, which may rely on an earlier position
+anyway, first asks the store.
+
+The first plan asked the ledger about every reference that the store could not prove. That would compute a catch-up for each reference to a
+row which the office had just inserted. The ledger is now asked only after the SQL check has failed, and its answer is cached for the position.
+The failed attempt consumes a sequence value.
+
+Two wrong guesses showed in a fault test with tills, of 11,594 writes under 55 faults:
+
+- A row that the store had in the slice at the relay's head counted as proof, because the office could have had that position. Four inserts
+  were then applied for a customer that qualified neither at the write's position nor at its commit. The proof now undoes the later batches.
+- Only tables whose rows cannot be merely referenced had proofs of selection, and a relay that was behind answered that it could not tell. Of
+  3,540 sales for a customer who was reassigned meanwhile, 1,083 were rejected, some also because of wiped relays. `SelectionLog` now covers
+  `office_column` rules in the other tables, and a relay that is behind waits.
+
+
