@@ -3,6 +3,7 @@ package dev.slicerelay.demo;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Generator;
 import dev.slicerelay.finvale.Move;
+import dev.slicerelay.finvale.OfficeWriteMix;
 import dev.slicerelay.finvale.Parallel;
 import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.Scale;
@@ -25,6 +26,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,7 +38,7 @@ public final class Demo {
     private static final Scale SCALE = new Scale(1, 200_000, 12, 1, 10_000, 8, 2);
     private static final PeakLoad.Settings LOAD = new PeakLoad.Settings(500, 20, 8);
     private static final int RELAY_COUNT = 3;
-    private static final int STEP_COUNT = 7;
+    private static final int STEP_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final Dataset dataset = new Dataset(SCALE);
@@ -61,6 +65,7 @@ public final class Demo {
                 demo.showReassignment();
                 demo.showLateCommit();
                 demo.showRefusal();
+                demo.showOfflineOrder();
                 demo.showRelayFailure();
             }
             boolean exact = demo.verifyOffices();
@@ -74,7 +79,7 @@ public final class Demo {
     private void startCluster() throws Exception {
         printStep("Head office");
         Generator.generateDatabase(dataset, source);
-        cluster.installRules(Dataset.readRules());
+        cluster.installRules(Dataset.readRules() + OfficeWriteMix.prepareSource(source));
         printLine(
                 "PostgreSQL holds %,d rows in %d tables, and capture is installed.",
                 dataset.getTotalRowCount(), TableDefinition.ALL.size());
@@ -164,6 +169,41 @@ public final class Demo {
         printCommand("parked", "retry");
         waitForValue(1, "SELECT count(*) FROM shipping_method WHERE id = 2001", 1);
         printLine("Both rows have arrived.");
+    }
+
+    private void showOfflineOrder() {
+        printStep("An order at an offline office");
+        OfficeProcess office = getOffice(2);
+        Database database = office.getDatabase();
+        office.stop();
+        String operations = String.format(
+                Locale.ROOT,
+                """
+                [{"insert": "sales_order", "values": {"customer_id": %d, "reference": "OFFLINE-1", "status": "open",
+                   "total": "59.80", "ordered_on": "%3$tF", "updated_at": "%3$s"}},
+                 {"insert": "order_line", "values": {"sales_order_id": {"from": 0, "column": "id"}, "product_id": %2$d,
+                   "quantity": 2, "unit_price": "29.90", "updated_at": "%3$s"}}]""",
+                database.queryLong("SELECT min(id) FROM customer"),
+                database.queryLong("SELECT min(product_id) FROM price"),
+                OffsetDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MILLIS));
+        String insert = "INSERT INTO slicerelay_outbox (operations) VALUES ('" + operations + "');";
+        printLine("Office 2 goes offline, and its till takes an order:");
+        insert.lines().forEach(line -> printLine("  %s", line));
+        database.execute(insert);
+        printOrder(database);
+        office.start();
+        printLine("The office returns.");
+        waitForValue(2, "SELECT count(*) FROM slicerelay_outbox WHERE state = 'pending'", 0);
+        printOrder(database);
+    }
+
+    private void printOrder(Database office) {
+        String query = "SELECT reference, total FROM %s WHERE reference = 'OFFLINE-1'";
+        printLine(
+                "The write is %s. The till sees %s in sales_order_merged, and head office has %s.",
+                office.queryRows("SELECT state FROM slicerelay_outbox").getFirst(),
+                office.queryRows(query.replace("%s", "sales_order_merged")),
+                source.queryRows(query.replace("%s", "sales_order")));
     }
 
     private void showRelayFailure() {
