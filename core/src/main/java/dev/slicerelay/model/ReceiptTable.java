@@ -20,7 +20,7 @@ public final class ReceiptTable {
     public static final String NAME = "_slicerelay_receipt";
     public static final String STATE_COLUMN = "state";
 
-    private static final Pattern ENTRY = Pattern.compile("(\\d{1,19})(?::(\\d{1,10}))?");
+    private static final Pattern ENTRY = Pattern.compile("(\\d{1,19})(?::(\\d{1,10}))?(k)?");
 
     private ReceiptTable() {}
 
@@ -28,8 +28,9 @@ public final class ReceiptTable {
      * A replicated table that offices may write.
      *
      * @param officeColumnId the column in which the source puts the office's id if an insert omits it
+     * @param hasWritableKey whether an update may change a key column
      */
-    public record WritableTable(long tableId, @Nullable Integer officeColumnId) {}
+    public record WritableTable(long tableId, @Nullable Integer officeColumnId, boolean hasWritableKey) {}
 
     public static boolean isReceiptTable(Table table) {
         return table.name().equals(NAME) && table.namespace().equals(NAMESPACE);
@@ -59,7 +60,7 @@ public final class ReceiptTable {
     /** Returns the initial value of {@link #STATE_COLUMN}. */
     public static String formatWritableTables(List<WritableTable> tables) {
         return tables.stream()
-                .map(table -> table.tableId() + (table.officeColumnId() == null ? "" : ":" + table.officeColumnId()))
+                .map(table -> table.tableId() + (table.officeColumnId() == null ? "" : ":" + table.officeColumnId()) + (table.hasWritableKey() ? "k" : ""))
                 .collect(Collectors.joining(","));
     }
 
@@ -71,7 +72,7 @@ public final class ReceiptTable {
                         .results())
                 .map(entry -> new WritableTable(
                         Long.parseLong(entry.group(1)),
-                        entry.group(2) == null ? null : Integer.valueOf(entry.group(2))))
+                        entry.group(2) == null ? null : Integer.valueOf(entry.group(2)), entry.group(3) != null))
                 .toList();
     }
 }

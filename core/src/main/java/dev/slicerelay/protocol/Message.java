@@ -1,5 +1,6 @@
 package dev.slicerelay.protocol;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.KeyDeclaration;
@@ -289,10 +290,9 @@ public sealed interface Message {
      *
      * @param streamId random
      * @param batchIndex counts the stream's batches from 0
-     * @param settledNumber the office no longer needs its receipts up to this number
      * @param signature see {@link WriteSigner}
      */
-    record WriteBatch(long streamId, long batchIndex, List<OfficeWrite> writes, long settledNumber, byte[] signature)
+    record WriteBatch(long streamId, long batchIndex, List<OfficeWrite> writes, Settlement settlement, byte[] signature)
             implements Message {
         /** The most that an office leaves unanswered, as the sum of {@link #computeWeight}. One write may weigh more. */
         public static final int MAX_WINDOW_BYTES = 768 * 1024;
@@ -305,7 +305,7 @@ public sealed interface Message {
 
         /** Returns an upper bound of the length of this message's frame. */
         public long computeWeight() {
-            return 48L
+            return 80L
                     + signature.length
                     + writes.stream().mapToLong(WriteBatch::computeWeight).sum();
         }

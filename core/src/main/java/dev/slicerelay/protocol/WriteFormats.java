@@ -1,5 +1,6 @@
 package dev.slicerelay.protocol;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.protocol.Message.SourceHistory;
 import dev.slicerelay.protocol.Message.WriteBatch;
@@ -17,7 +18,7 @@ final class WriteFormats {
                             input.readLong(),
                             input.readLong(),
                             input.readRecords(WriteFormats::readWrite),
-                            input.readLong(),
+ new Settlement(input.readLong(), input.readPosition()),
                             input.readBytes())),
             new MessageFormat<>(
                     51,
@@ -35,7 +36,7 @@ final class WriteFormats {
     static FieldWriter writeSignedFields(WriteBatch batch, FieldWriter output) {
         return output.writeFields(batch.streamId(), batch.batchIndex())
                 .writeRecords(batch.writes(), WriteFormats::writeWrite)
-                .writeFields(batch.settledNumber());
+                .writeFields(batch.settlement().number(), batch.settlement().position());
     }
 
     private static void writeWrite(OfficeWrite write, FieldWriter output) {

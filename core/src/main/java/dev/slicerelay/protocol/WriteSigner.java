@@ -2,6 +2,7 @@ package dev.slicerelay.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.protocol.Message.WriteBatch;
@@ -33,9 +34,9 @@ public final class WriteSigner {
         return new WriteSigner(token.officeId(), Token.computeDigest(token.getSecretBytes()));
     }
 
-    public WriteBatch signBatch(long streamId, long batchIndex, List<OfficeWrite> writes, long settledNumber) {
-        WriteBatch unsigned = new WriteBatch(streamId, batchIndex, writes, settledNumber, new byte[0]);
-        return new WriteBatch(streamId, batchIndex, writes, settledNumber, computeSignature(unsigned));
+    public WriteBatch signBatch(long streamId, long batchIndex, List<OfficeWrite> writes, Settlement settlement) {
+        WriteBatch unsigned = new WriteBatch(streamId, batchIndex, writes, settlement, new byte[0]);
+        return new WriteBatch(streamId, batchIndex, writes, settlement, computeSignature(unsigned));
     }
 
     public boolean hasSigned(WriteBatch batch) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.ForeignKey;
@@ -250,7 +251,7 @@ class CodecTest {
                         generateLong(random),
                         generateLong(random),
                         List.of(new OfficeWrite("ü", generateLong(random), new Position(-1, 2, 3), 4, "[]", 2, "[{}]")),
-                        generateLong(random),
+                        new Settlement(generateLong(random), new Position(1, 2, 3)),
                         generateBytes(random)),
                 new Message.WriteResult(generateLong(random), generateLong(random), "error"),
                 new Message.SourceHistory(List.of(new Position(-1, Long.MAX_VALUE, 0))),

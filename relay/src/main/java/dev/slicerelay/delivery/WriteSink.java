@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.OfficeWrite;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,6 @@ public interface WriteSink {
      *
      * @param device empty for a token without one
      * @param writes may be empty
-     * @param settledNumber the device no longer needs its receipts up to this number
      */
-    CompletableFuture<Void> submitWrites(String officeId, String device, List<OfficeWrite> writes, long settledNumber);
+    CompletableFuture<Void> submitWrites(String officeId, String device, List<OfficeWrite> writes, Settlement settlement);
 }

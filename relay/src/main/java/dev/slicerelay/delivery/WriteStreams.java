@@ -162,7 +162,7 @@ public final class WriteStreams implements WriteHandler {
                         officeId,
                         signer.device(),
                         writes,
-                        batches.getLast().batch().settledNumber());
+                        batches.getLast().batch().settlement());
             } catch (RuntimeException e) {
                 return CompletableFuture.failedFuture(e);
             }

@@ -126,6 +126,11 @@ final class WriteBinder {
                         0));
     }
 
+    private static boolean hasWritableKey(BoundWrites bound, Table table) {
+        return table.getColumns(table.keyColumns()).stream()
+                .anyMatch(column -> bound.updateColumnIds.contains(column.id()) || bound.addColumnIds.contains(column.id()));
+    }
+
     /** Returns {@code schema} with the list of writable tables in its table of receipts. */
     Schema describeWritableTables(Schema schema, SchemaBuilder builder, List<Rule> rules) {
         if (receipts == null) {
@@ -139,7 +144,8 @@ final class WriteBinder {
                                 .filter(Map.Entry::getValue)
                                 .map(Map.Entry::getKey)
                                 .findFirst()
-                                .orElse(null)))
+                                .orElse(null),
+                        hasWritableKey(bound, schema.getTable(builder.getTableIndex(bound.table)))))
                 .toList());
         List<Table> described = new ArrayList<>(schema.tables());
         Table table = described.get(builder.getTableIndex(receipts));

@@ -1,5 +1,6 @@
 package dev.slicerelay.writes;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -35,10 +36,10 @@ final class WriteMaintenance {
     private final SliceHistory history;
     private final BooleanSupplier hasReceipts;
 
-    /** The number that each device has reported last. */
-    private final Map<Device, Long> reportedNumbers = new ConcurrentHashMap<>();
+    /** What each device has reported last. */
+    private final Map<Device, Settlement> reportedSettlements = new ConcurrentHashMap<>();
 
-    private final Map<Device, Long> dueNumbers = new ConcurrentHashMap<>();
+    private final Map<Device, Settlement> dueSettlements = new ConcurrentHashMap<>();
     private boolean hasExpiredRows;
 
     WriteMaintenance(Source source, SourceRules.Cache cache, SliceHistory history, BooleanSupplier hasReceipts) {
@@ -49,9 +50,9 @@ final class WriteMaintenance {
     }
 
     /** Thread-safe. */
-    void settleReceipts(Device device, long number) {
-        if (number > 0 && !Long.valueOf(number).equals(reportedNumbers.put(device, number))) {
-            dueNumbers.put(device, number);
+    void settleReceipts(Device device, Settlement settlement) {
+        if (settlement.number() > 0 && !settlement.equals(reportedSettlements.put(device, settlement))) {
+            dueSettlements.put(device, settlement);
         }
     }
 
@@ -75,7 +76,7 @@ final class WriteMaintenance {
             SourceRules rules = cache.getRules();
             try (Connection connection = source.getConnection()) {
                 requireCurrent(connection, rules);
-                deleteSettledReceipts(connection, period);
+                deleteSettledReceipts(connection, rules, period);
                 if (hasExpiredRows || period % PERIODS_PER_EXPIRY == 0) {
                     hasExpiredRows = deleteExpiredRows(connection) == EXPIRY_ROW_COUNT;
                 }
@@ -101,13 +102,16 @@ final class WriteMaintenance {
     }
 
     /** Each device has its turn in one of several periods, so that the deletes reach relays and offices evenly. */
-    private void deleteSettledReceipts(Connection connection, long period) throws SQLException {
+    private void deleteSettledReceipts(Connection connection, SourceRules rules, long period) throws SQLException {
         List<Device> devices = new ArrayList<>();
-        List<Long> numbers = new ArrayList<>();
-        dueNumbers.forEach((device, number) -> {
-            if (Math.floorMod(device.hashCode() - period, PERIODS_PER_SETTLEMENT) == 0) {
+        List<Settlement> settlements = new ArrayList<>();
+        dueSettlements.forEach((device, settlement) -> {
+            if (!rules.history().containsPosition(settlement.position())) {
+                // The office will take these writes for lost, unless the restored source still has their receipts.
+                dueSettlements.remove(device, settlement);
+            } else if (Math.floorMod(device.hashCode() - period, PERIODS_PER_SETTLEMENT) == 0) {
                 devices.add(device);
-                numbers.add(number);
+                settlements.add(settlement);
             }
         });
         if (!devices.isEmpty()) {
@@ -116,11 +120,11 @@ final class WriteMaintenance {
                     WriteLog.getSql("delete-settled-receipts.sql"),
                     devices.stream().map(Device::officeId).toArray(String[]::new),
                     devices.stream().map(Device::name).toArray(String[]::new),
-                    numbers.stream().mapToLong(Long::longValue).toArray(),
+                    settlements.stream().mapToLong(Settlement::number).toArray(),
                     KEPT_RECEIPT_COUNT);
         }
         for (int index = 0; index < devices.size(); index++) {
-            dueNumbers.remove(devices.get(index), numbers.get(index));
+            dueSettlements.remove(devices.get(index), settlements.get(index));
         }
     }
 

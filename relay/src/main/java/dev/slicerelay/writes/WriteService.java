@@ -1,5 +1,6 @@
 package dev.slicerelay.writes;
 
+import dev.slicerelay.model.Settlement;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.delivery.WriteSink;
@@ -77,12 +78,12 @@ public final class WriteService implements WriteSink, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> submitWrites(
-            String officeId, String deviceName, List<OfficeWrite> writes, long settledNumber) {
+            String officeId, String deviceName, List<OfficeWrite> writes, Settlement settlement) {
         if (!hasReceipts.getAsBoolean()) {
             return refuseWrites("the relay is not ready, or its rules have no \"writes\" section");
         }
         Device device = new Device(officeId, deviceName);
-        maintenance.settleReceipts(device, settledNumber);
+        maintenance.settleReceipts(device, settlement);
         if (writes.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }

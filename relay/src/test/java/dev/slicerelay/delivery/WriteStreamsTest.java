@@ -2,6 +2,7 @@ package dev.slicerelay.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.delivery.WriteStreams.Signer;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
@@ -54,7 +55,7 @@ class WriteStreamsTest {
     @Test
     void refusesAGapAnUnknownStreamAndAnotherOfficesBatch() {
         assertThat(submitBatch(FIRST_TILL, 1, 1, "b").join().error()).contains("start of the stream");
-        assertThat(streams.submitBatch("8", new WriteSigner("7", FIRST_TILL.secretHash()).signBatch(1, 0, List.of(), 0))
+        assertThat(streams.submitBatch("8", new WriteSigner("7", FIRST_TILL.secretHash()).signBatch(1, 0, List.of(), Settlement.NONE))
                         .join()
                         .error())
                 .contains("not signed");
@@ -96,6 +97,6 @@ class WriteStreamsTest {
     private CompletableFuture<WriteResult> submitBatch(Signer signer, long streamId, long batchIndex, String writeId) {
         List<OfficeWrite> writes = List.of(new OfficeWrite(writeId, 1, Position.NONE, 0, "[]"));
         return streams.submitBatch(
-                "7", new WriteSigner("7", signer.secretHash()).signBatch(streamId, batchIndex, writes, 0));
+                "7", new WriteSigner("7", signer.secretHash()).signBatch(streamId, batchIndex, writes, Settlement.NONE));
     }
 }

@@ -2,6 +2,7 @@ package dev.slicerelay.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.model.OfficeWrite;
@@ -149,7 +150,12 @@ final class WriteFixture implements AfterEachCallback {
 
     CompletableFuture<Void> submitWrites(
             int relay, String officeId, String device, List<OfficeWrite> writes, long settledNumber) {
-        return getRelay(relay).submitWrites(officeId, device, writes, settledNumber);
+        return getRelay(relay).submitWrites(officeId, device, writes, new Settlement(settledNumber, position));
+    }
+
+    void settleReceiptsAtLostPosition(String officeId) {
+        Position lost = new Position(position.epoch() + 1, position.horizon(), position.createdMicros());
+        awaitResult(getRelay(0).submitWrites(officeId, "", List.of(), new Settlement(Long.MAX_VALUE, lost)));
     }
 
     void settleReceipts(String officeId, long number) {

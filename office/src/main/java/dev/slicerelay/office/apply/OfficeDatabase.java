@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
@@ -92,9 +93,9 @@ public interface OfficeDatabase extends AutoCloseable {
         throw new OfficeDatabaseException("the office database has no outbox");
     }
 
-    /** Copies the receipts into the outbox. Returns the number up to which the office no longer needs its receipts. */
-    default long settleWrites() {
-        return 0;
+    /** Copies the receipts into the outbox. Returns which receipts the office no longer needs. */
+    default Settlement settleWrites() {
+        return Settlement.NONE;
     }
 
     /** Makes the writes whose receipts came from outside the history with {@code epochEnds} pending, from the next position on. */

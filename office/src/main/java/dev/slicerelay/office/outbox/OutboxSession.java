@@ -137,7 +137,7 @@ public final class OutboxSession {
         nextSettleMillis = nowMillis + SETTLE_INTERVAL_MILLIS;
         settledReceiptCount = uploader.getReceiptCount();
         try {
-            uploader.setSettledNumber(database.settleWrites());
+            uploader.setSettlement(database.settleWrites());
         } catch (OfficeDatabaseException e) {
             LOG.info("Cannot copy receipts into the outbox, will retry: {}", e.getMessage());
         }

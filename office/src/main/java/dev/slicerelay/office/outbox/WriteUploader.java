@@ -1,5 +1,6 @@
 package dev.slicerelay.office.outbox;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -68,7 +69,7 @@ final class WriteUploader implements AutoCloseable {
     /** When the relay answered each write of this stream that was pending at the last scan, by nonce. */
     private final Map<Long, Long> answerMillis = new LinkedHashMap<>();
 
-    private volatile long settledNumber;
+    private volatile Settlement settlement = Settlement.NONE;
     private final AtomicLong receiptCount = new AtomicLong();
     private volatile long pendingCount = -1;
     private volatile String persistentError = "";
@@ -101,8 +102,8 @@ final class WriteUploader implements AutoCloseable {
         results.add(result);
     }
 
-    void setSettledNumber(long number) {
-        settledNumber = number;
+    void setSettlement(Settlement latest) {
+        settlement = latest;
     }
 
     /** Returns the number of sent writes whose receipts have arrived. */
@@ -190,15 +191,15 @@ final class WriteUploader implements AutoCloseable {
             nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
             writes = readNextWrites(outbox, scanOutbox(outbox, nowMillis));
         }
-        long number = settledNumber;
-        if (!writes.isEmpty() || number > sentSettledNumber) {
-            WriteBatch batch = environment.signers().get().signBatch(streamId, nextBatchIndex, writes, number);
+        Settlement latest = settlement;
+        if (!writes.isEmpty() || latest.number() > sentSettledNumber) {
+            WriteBatch batch = environment.signers().get().signBatch(streamId, nextBatchIndex, writes, latest);
             List<Long> nonces = writes.stream().map(OfficeWrite::nonce).toList();
             OpenBatch open = new OpenBatch(nextBatchIndex++, nonces, batch.computeWeight(), nowMillis);
             openBatches.add(open);
             openBytes += open.weight();
             nonces.forEach(nonce -> answerMillis.put(nonce, UNANSWERED));
-            sentSettledNumber = number;
+            sentSettledNumber = latest.number();
             activeUntilMillis = nowMillis + ACTIVE_MILLIS;
             link.accept(batch);
         }

@@ -2,6 +2,7 @@ package dev.slicerelay.office.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -113,11 +114,11 @@ class WriteUploaderTest {
 
     @Test
     void reportsASettledNumberOnce() {
-        uploader.setSettledNumber(5);
+        uploader.setSettlement(new Settlement(5, Position.NONE));
         pollAfter(1);
         pollAfter(2000);
 
-        assertThat(batches).extracting(WriteBatch::settledNumber).containsExactly(5L);
+        assertThat(batches).extracting(batch -> batch.settlement().number()).containsExactly(5L);
     }
 
     @Test

@@ -57,6 +57,9 @@ public interface OutboxStatements {
      */
     void detachView(TableName view, TableName nextName, Map<String, String> nextColumnNames) throws SQLException;
 
+    /** Returns whether DDL on any table takes time for every view, so that a migration is faster without them all. */
+    boolean resolvesViewsInDdl();
+
     /** Drops {@code view}, or leaves it empty if a local view reads it. */
     void removeView(TableName view) throws SQLException;
 

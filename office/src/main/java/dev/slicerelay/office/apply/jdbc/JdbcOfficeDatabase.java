@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.model.Position;
@@ -268,8 +269,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public long settleWrites() {
-        return callWriter(current -> current.getOutbox().settleWrites());
+    public Settlement settleWrites() {
+        return callWriter(current -> new Settlement(current.getOutbox().settleWrites(), current.getPosition()));
     }
 
     @Override

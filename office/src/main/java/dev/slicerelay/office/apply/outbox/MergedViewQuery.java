@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.outbox;
 
+import dev.slicerelay.model.ReceiptTable.WritableTable;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalTable;
@@ -35,7 +36,7 @@ final class MergedViewQuery {
     private final OutboxStatements statements;
     private final Table table;
     private final LocalTable local;
-    private final @Nullable Integer officeColumnId;
+    private final WritableTable writable;
     private final Map<Long, @Nullable Table> earlierTables;
 
     /** {@code earlierTables} has the table, or null, by the names id of each earlier schema that a pending write may use. */
@@ -43,12 +44,12 @@ final class MergedViewQuery {
             OutboxStatements statements,
             Table table,
             LocalTable local,
-            @Nullable Integer officeColumnId,
+            WritableTable writable,
             Map<Long, @Nullable Table> earlierTables) {
         this.statements = statements;
         this.table = table;
         this.local = local;
-        this.officeColumnId = officeColumnId;
+        this.writable = writable;
         this.earlierTables = earlierTables;
     }
 
@@ -165,7 +166,7 @@ final class MergedViewQuery {
     }
 
     private String formatAggregates(int index) {
-        if (table.keyColumns().contains(index)) {
+        if (isFixedKey(index)) {
             return "";
         }
         String condition = "(CASE WHEN column_index = " + index + " AND step >= column_start AND is_added = ";
@@ -177,7 +178,7 @@ final class MergedViewQuery {
     }
 
     private String formatValue(int index) {
-        if (table.keyColumns().contains(index)) {
+        if (isFixedKey(index)) {
             return "f.key_" + index;
         }
         String assigned = "CASE WHEN f.has_" + index + " = 1 THEN " + formatConversion(index, "f.value_" + index)
@@ -186,6 +187,11 @@ final class MergedViewQuery {
                 ? "CASE WHEN f.sum_" + index + " IS NULL THEN " + assigned + " ELSE "
                         + statements.formatSum(getColumn(index), getLocal(index), assigned, "f.sum_" + index) + " END"
                 : assigned;
+    }
+
+    /** A condition on such a column selects the operations to fold. */
+    private boolean isFixedKey(int index) {
+        return table.keyColumns().contains(index) && !writable.hasWritableKey();
     }
 
     private String formatDefault(int index) {
@@ -231,7 +237,7 @@ final class MergedViewQuery {
     }
 
     private boolean isOfficeColumn(int index) {
-        return Objects.equals(officeColumnId, getColumn(index).id());
+        return Objects.equals(writable.officeColumnId(), getColumn(index).id());
     }
 
     private String formatTableColumn(int index) {

@@ -56,7 +56,7 @@ public final class OutboxObjects {
         for (Table table : previous.tables()) {
             Table nextTable = findTable(next, table.id()).orElse(null);
             TableName view = getViewName(table);
-            if (views.contains(view) && (nextTable == null || !hasSameView(table, nextTable))) {
+            if (views.contains(view) && (nextTable == null || statements.resolvesViewsInDdl() || !hasSameView(table, nextTable))) {
                 statements.detachView(
                         view,
                         nextTable == null ? view : getViewName(nextTable),
@@ -131,7 +131,7 @@ public final class OutboxObjects {
                             statements,
                             table,
                             catalog.getTable(dialect.getTableName(table)),
-                            writable.officeColumnId(),
+                            writable,
                             earlierTables)
                     .formatQuery();
             SQLException error = dialect.getTransactions()

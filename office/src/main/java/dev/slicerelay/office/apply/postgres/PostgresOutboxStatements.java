@@ -92,6 +92,11 @@ final class PostgresOutboxStatements implements OutboxStatements {
     }
 
     @Override
+    public boolean resolvesViewsInDdl() {
+        return false;
+    }
+
+    @Override
     public void removeView(TableName view) throws SQLException {
         views.detachView(view, view, Map.of());
     }

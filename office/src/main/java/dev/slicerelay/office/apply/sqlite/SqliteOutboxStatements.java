@@ -105,6 +105,12 @@ final class SqliteOutboxStatements implements OutboxStatements {
         }
     }
 
+    /** Each rename or drop of a column takes tens of milliseconds for each merged view. */
+    @Override
+    public boolean resolvesViewsInDdl() {
+        return true;
+    }
+
     @Override
     public void removeView(TableName view) throws SQLException {
         detachView(view, view, Map.of());

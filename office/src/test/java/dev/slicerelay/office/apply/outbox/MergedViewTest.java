@@ -73,6 +73,17 @@ class MergedViewTest extends OutboxTestBase {
     }
 
     @Test
+    void showsAChangedKey() throws SQLException {
+        deliverChanges("+sale|8|null|null", "+line|8|1|2", "+line|8|2|3");
+        insertWrite("a", """
+                [{'update': 'line', 'key': {'sale_id': 8, 'number': 1}, 'set': {'number': 5}},
+                 {'update': 'line', 'key': {'sale_id': 8, 'number': 2}, 'add': {'number': 10}}]""");
+
+        assertThat(office.queryRows("SELECT * FROM line_merged")).containsExactlyInAnyOrder("8|5|2", "8|12|3");
+        assertThat(office.queryRows("SELECT quantity FROM line_merged WHERE sale_id = 8 AND number = 5")).containsExactly("2");
+    }
+
+    @Test
     void showsValuesAsTheirDeliveryWillStoreThem() throws SQLException {
         schema = createSchema(
                 "item: id numeric; flag boolean; ratio double precision; price numeric(10,2); amount decimal; day date;"

@@ -50,7 +50,7 @@ class OutboxTest extends OutboxTestBase {
                 "a|applied|null|[{}]", "b|rejected|forbidden|null", "c|rejected|forbidden|null", "d|pending|null|null");
         assertThat(listStates()).isEqualTo(expected);
 
-        assertThat(office.getDatabase().settleWrites()).isEqualTo(3);
+        assertThat(office.getDatabase().settleWrites().number()).isEqualTo(3);
         deliverChanges("-" + formatReceiptKey("a"), "-" + formatReceiptKey("b"), "-" + formatReceiptKey("c"));
         assertThat(listStates()).isEqualTo(expected);
         assertThat(readPendingWrites()).extracting(OfficeWrite::writeId).containsExactly("d");
@@ -59,7 +59,7 @@ class OutboxTest extends OutboxTestBase {
                 formatReceipt("b", "applied", "null", "[]"), formatReceipt("c", "discarded", "forbidden", "null"));
         expected = List.of("a|applied|null|[{}]", "b|applied|null|[]", "d|pending|null|null");
         assertThat(listStates()).isEqualTo(expected);
-        assertThat(office.getDatabase().settleWrites()).isEqualTo(5);
+        assertThat(office.getDatabase().settleWrites().number()).isEqualTo(5);
         deliverChanges("-" + formatReceiptKey("b"), "-" + formatReceiptKey("c"));
         assertThat(listStates()).isEqualTo(expected);
     }

@@ -30,7 +30,7 @@ abstract class OutboxTestBase extends OfficeTestBase {
     long sourceMicros = 1_800_000_000_000_000L;
     private long receiptNumber;
 
-    /** A column named {@code branch} is its table's office column. */
+    /** A column named {@code branch} is its table's office column, and only the key of {@code line} is writable. */
     static Schema createSchema(String... tables) {
         Schema parsed = TestSchemas.parseSchema(
                 Stream.concat(Stream.of(tables), Stream.of(RECEIPT)).toArray(String[]::new));
@@ -43,7 +43,7 @@ abstract class OutboxTestBase extends OfficeTestBase {
                                 .filter(column -> column.name().equals("branch"))
                                 .map(Column::id)
                                 .findAny()
-                                .orElse(null)))
+                                .orElse(null), table.name().equals("line")))
                 .toList());
         List<Column> columns = receipts.columns().stream()
                 .map(column ->
