@@ -60,7 +60,9 @@ public final class ReceiptTable {
     /** Returns the initial value of {@link #STATE_COLUMN}. */
     public static String formatWritableTables(List<WritableTable> tables) {
         return tables.stream()
-                .map(table -> table.tableId() + (table.officeColumnId() == null ? "" : ":" + table.officeColumnId()) + (table.hasWritableKey() ? "k" : ""))
+                .map(table -> table.tableId()
+                        + (table.officeColumnId() == null ? "" : ":" + table.officeColumnId())
+                        + (table.hasWritableKey() ? "k" : ""))
                 .collect(Collectors.joining(","));
     }
 
@@ -72,7 +74,8 @@ public final class ReceiptTable {
                         .results())
                 .map(entry -> new WritableTable(
                         Long.parseLong(entry.group(1)),
-                        entry.group(2) == null ? null : Integer.valueOf(entry.group(2)), entry.group(3) != null))
+                        entry.group(2) == null ? null : Integer.valueOf(entry.group(2)),
+                        entry.group(3) != null))
                 .toList();
     }
 }

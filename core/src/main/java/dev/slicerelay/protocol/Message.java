@@ -1,6 +1,5 @@
 package dev.slicerelay.protocol;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.KeyComparisons;
 import dev.slicerelay.model.KeyDeclaration;
@@ -9,6 +8,7 @@ import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Settlement;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.slicerelay.protocol;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.protocol.Message.SourceHistory;
 import dev.slicerelay.protocol.Message.WriteBatch;
 import dev.slicerelay.protocol.Message.WriteResult;
@@ -18,7 +18,7 @@ final class WriteFormats {
                             input.readLong(),
                             input.readLong(),
                             input.readRecords(WriteFormats::readWrite),
- new Settlement(input.readLong(), input.readPosition()),
+                            new Settlement(input.readLong(), input.readPosition()),
                             input.readBytes())),
             new MessageFormat<>(
                     51,

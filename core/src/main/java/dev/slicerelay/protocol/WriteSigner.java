@@ -2,9 +2,9 @@ package dev.slicerelay.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.protocol.Message.WriteBatch;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

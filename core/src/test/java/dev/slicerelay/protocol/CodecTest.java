@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.ForeignKey;
@@ -17,6 +16,7 @@ import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.model.Warning;

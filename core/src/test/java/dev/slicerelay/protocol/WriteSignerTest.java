@@ -2,9 +2,9 @@ package dev.slicerelay.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.protocol.Message.WriteBatch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class WriteSignerTest {
         byte[] signature = batch.signature();
         assertThat(List.of(
                         new WriteBatch(5, 1, batch.writes(), new Settlement(10, POSITION), signature),
-new WriteBatch(5, 1, batch.writes(), new Settlement(9, Position.NONE), signature),
+                        new WriteBatch(5, 1, batch.writes(), new Settlement(9, Position.NONE), signature),
                         replaceSecond(new OfficeWrite("b", 2, POSITION, 5, "[]", 2, null)),
                         replaceSecond(new OfficeWrite("b", 2, POSITION, 4, "[]", 2, "[]")),
                         new WriteBatch(6, 1, batch.writes(), SETTLEMENT, signature),

@@ -1,7 +1,7 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Settlement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,5 +15,6 @@ public interface WriteSink {
      * @param device empty for a token without one
      * @param writes may be empty
      */
-    CompletableFuture<Void> submitWrites(String officeId, String device, List<OfficeWrite> writes, Settlement settlement);
+    CompletableFuture<Void> submitWrites(
+            String officeId, String device, List<OfficeWrite> writes, Settlement settlement);
 }

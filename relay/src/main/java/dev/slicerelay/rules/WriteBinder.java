@@ -128,7 +128,8 @@ final class WriteBinder {
 
     private static boolean hasWritableKey(BoundWrites bound, Table table) {
         return table.getColumns(table.keyColumns()).stream()
-                .anyMatch(column -> bound.updateColumnIds.contains(column.id()) || bound.addColumnIds.contains(column.id()));
+                .anyMatch(column ->
+                        bound.updateColumnIds.contains(column.id()) || bound.addColumnIds.contains(column.id()));
     }
 
     /** Returns {@code schema} with the list of writable tables in its table of receipts. */

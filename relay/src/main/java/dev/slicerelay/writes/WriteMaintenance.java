@@ -1,7 +1,7 @@
 package dev.slicerelay.writes;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.source.StatementPipeline;

@@ -1,10 +1,10 @@
 package dev.slicerelay.writes;
 
-import dev.slicerelay.model.Settlement;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.delivery.WriteSink;
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.writes.WriteSession.UnavailableException;
 import java.sql.SQLException;

@@ -2,10 +2,10 @@ package dev.slicerelay.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.delivery.WriteStreams.Signer;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.protocol.Message.WriteResult;
 import dev.slicerelay.protocol.WriteSigner;
 import java.util.ArrayList;
@@ -55,7 +55,10 @@ class WriteStreamsTest {
     @Test
     void refusesAGapAnUnknownStreamAndAnotherOfficesBatch() {
         assertThat(submitBatch(FIRST_TILL, 1, 1, "b").join().error()).contains("start of the stream");
-        assertThat(streams.submitBatch("8", new WriteSigner("7", FIRST_TILL.secretHash()).signBatch(1, 0, List.of(), Settlement.NONE))
+        assertThat(streams.submitBatch(
+                                "8",
+                                new WriteSigner("7", FIRST_TILL.secretHash())
+                                        .signBatch(1, 0, List.of(), Settlement.NONE))
                         .join()
                         .error())
                 .contains("not signed");
@@ -97,6 +100,7 @@ class WriteStreamsTest {
     private CompletableFuture<WriteResult> submitBatch(Signer signer, long streamId, long batchIndex, String writeId) {
         List<OfficeWrite> writes = List.of(new OfficeWrite(writeId, 1, Position.NONE, 0, "[]"));
         return streams.submitBatch(
-                "7", new WriteSigner("7", signer.secretHash()).signBatch(streamId, batchIndex, writes, Settlement.NONE));
+                "7",
+                new WriteSigner("7", signer.secretHash()).signBatch(streamId, batchIndex, writes, Settlement.NONE));
     }
 }

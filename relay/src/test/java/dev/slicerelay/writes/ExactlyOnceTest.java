@@ -130,18 +130,24 @@ class ExactlyOnceTest {
     void receiptsThatWereSettledInALostHistoryStayInTheSlice() throws SQLException {
         fixture.install(SHOP_SCHEMA + GAPLESS_KEYS, SHOP_RULES);
         for (String officeId : List.of("1", "2")) {
-            awaitResult(fixture.submitWrites(0, officeId, "", IntStream.range(0, 100)
-                    .mapToObj(index -> fixture.createWrite(formatEvent(index)))
-                    .toList()));
+            awaitResult(fixture.submitWrites(
+                    0,
+                    officeId,
+                    "",
+                    IntStream.range(0, 100)
+                            .mapToObj(index -> fixture.createWrite(formatEvent(index)))
+                            .toList()));
         }
 
         fixture.settleReceiptsAtLostPosition("1");
         // Every device has a turn between two deletions for office 2.
-        fixture.settleReceipts("2", source.queryLong("SELECT min(number) FROM slicerelay.receipt WHERE office_id = '2'"));
+        fixture.settleReceipts(
+                "2", source.queryLong("SELECT min(number) FROM slicerelay.receipt WHERE office_id = '2'"));
         fixture.awaitCondition("SELECT count(*) = 99 FROM slicerelay.receipt WHERE office_id = '2'");
         fixture.settleReceipts("2", Long.MAX_VALUE);
         fixture.awaitCondition("SELECT count(*) < 99 FROM slicerelay.receipt WHERE office_id = '2'");
-        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.receipt WHERE office_id = '1'")).isEqualTo(100);
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.receipt WHERE office_id = '1'"))
+                .isEqualTo(100);
     }
 
     @Test

@@ -2,12 +2,12 @@ package dev.slicerelay.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;

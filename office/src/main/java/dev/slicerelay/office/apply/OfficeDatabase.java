@@ -1,9 +1,9 @@
 package dev.slicerelay.office.apply;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;

@@ -1,8 +1,8 @@
 package dev.slicerelay.office.outbox;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.OutboxReader;
 import dev.slicerelay.protocol.Message;

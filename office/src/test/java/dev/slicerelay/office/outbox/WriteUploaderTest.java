@@ -2,9 +2,9 @@ package dev.slicerelay.office.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.OutboxReader;
 import dev.slicerelay.protocol.AppliedWrite;

@@ -1,10 +1,10 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.model.Settlement;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabase;

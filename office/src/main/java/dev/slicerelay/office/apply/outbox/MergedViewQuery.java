@@ -1,7 +1,7 @@
 package dev.slicerelay.office.apply.outbox;
 
-import dev.slicerelay.model.ReceiptTable.WritableTable;
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ReceiptTable.WritableTable;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;

@@ -56,7 +56,8 @@ public final class OutboxObjects {
         for (Table table : previous.tables()) {
             Table nextTable = findTable(next, table.id()).orElse(null);
             TableName view = getViewName(table);
-            if (views.contains(view) && (nextTable == null || statements.resolvesViewsInDdl() || !hasSameView(table, nextTable))) {
+            if (views.contains(view)
+                    && (nextTable == null || statements.resolvesViewsInDdl() || !hasSameView(table, nextTable))) {
                 statements.detachView(
                         view,
                         nextTable == null ? view : getViewName(nextTable),
@@ -128,11 +129,7 @@ public final class OutboxObjects {
             earlierSchemas.forEach(earlier -> earlierTables.put(
                     earlier.getKey(), findTable(earlier.getValue(), table.id()).orElse(null)));
             String query = new MergedViewQuery(
-                            statements,
-                            table,
-                            catalog.getTable(dialect.getTableName(table)),
-                            writable,
-                            earlierTables)
+                            statements, table, catalog.getTable(dialect.getTableName(table)), writable, earlierTables)
                     .formatQuery();
             SQLException error = dialect.getTransactions()
                     .runInSavepoint(() -> statements.putView(

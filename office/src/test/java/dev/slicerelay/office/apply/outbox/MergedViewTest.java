@@ -80,7 +80,8 @@ class MergedViewTest extends OutboxTestBase {
                  {'update': 'line', 'key': {'sale_id': 8, 'number': 2}, 'add': {'number': 10}}]""");
 
         assertThat(office.queryRows("SELECT * FROM line_merged")).containsExactlyInAnyOrder("8|5|2", "8|12|3");
-        assertThat(office.queryRows("SELECT quantity FROM line_merged WHERE sale_id = 8 AND number = 5")).containsExactly("2");
+        assertThat(office.queryRows("SELECT quantity FROM line_merged WHERE sale_id = 8 AND number = 5"))
+                .containsExactly("2");
     }
 
     @Test

@@ -43,7 +43,8 @@ abstract class OutboxTestBase extends OfficeTestBase {
                                 .filter(column -> column.name().equals("branch"))
                                 .map(Column::id)
                                 .findAny()
-                                .orElse(null), table.name().equals("line")))
+                                .orElse(null),
+                        table.name().equals("line")))
                 .toList());
         List<Column> columns = receipts.columns().stream()
                 .map(column ->
