@@ -206,12 +206,28 @@ public final class LocalCluster implements AutoCloseable {
 
     public OfficeProcess startOffice(
             String officeId, Database database, List<String> relayAddresses, String... options) {
+        return startOffice(List.of(), officeId, database, relayAddresses, options);
+    }
+
+    /** Starts an office whose JVM also gets {@code javaOptions}. */
+    public OfficeProcess startOffice(
+            List<String> javaOptions,
+            String officeId,
+            Database database,
+            List<String> relayAddresses,
+            String... options) {
         Path tokenFile = createOfficeDirectory(officeId).resolve("office.token");
         if (!Files.exists(tokenFile)) {
             FileTrees.writeText(tokenFile, obtainToken(officeId));
         }
         OfficeProcess office = new OfficeProcess(
-                launcher, officeId, database, tokenFile, relayAddresses, logDirectory, List.of(options));
+                launcher.withJavaOption(String.join(" ", javaOptions)),
+                officeId,
+                database,
+                tokenFile,
+                relayAddresses,
+                logDirectory,
+                List.of(options));
         offices.add(office);
         office.start();
         return office;

@@ -1,5 +1,6 @@
 package dev.slicerelay.testkit.faults;
 
+import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.history.SourceBranch;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -13,7 +14,8 @@ final class CheckRole extends FaultTestRole {
             sources.getLast()
                     .database()
                     .queryRows("SELECT DISTINCT office_id FROM fault_test.slice_change")
-                    .forEach(officeId -> ObservedOffices.checkHistory(sources, officeId, report));
+                    .forEach(officeId -> ObservedOffices.checkHistory(
+                            sources, officeId, LocalCluster.formatOfficeName(officeId), report));
         }
     }
 }

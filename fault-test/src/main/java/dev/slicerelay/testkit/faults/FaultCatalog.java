@@ -7,9 +7,11 @@ import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
-import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import dev.slicerelay.testkit.history.OfficeObserver;
+import dev.slicerelay.testkit.tills.Till;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,23 +33,42 @@ final class FaultCatalog {
                 new InjectableFault(role + " pause", node.getName(), false, _ -> node.pause(), node::resume));
     }
 
-    /** Only a bit flip explains a damaged file. The relay may read that file, or a backup of it, at any later time. */
-    static List<InjectableFault> listDiskFaults(RelayProcess relay, AllowedWarnings allowedWarnings) {
-        Path disk = relay.getDataDirectory();
+    /** Only a bit flip explains a damaged file. The node may read that file, or a backup of it, at any later time. */
+    static List<InjectableFault> listDiskFaults(
+            String role, NodeProcess node, Path disk, AllowedWarnings allowedWarnings) {
         return List.of(
-                createRestartFault("relay disk wipe", relay, _ -> FileTrees.deleteTree(disk)),
-                createRestartFault("relay disk rollback", relay, _ -> swapWithBackup(disk)),
-                createRestartFault("relay disk bit flip", relay, random -> {
-                    allowedWarnings.allowFromNow(relay::equals, FaultWarnings.DAMAGED_RELAY_DISK);
+                createRestartFault(role + " disk wipe", node, _ -> FileTrees.deleteTree(disk)),
+                createRestartFault(role + " disk rollback", node, _ -> swapWithBackup(disk)),
+                createRestartFault(role + " disk bit flip", node, random -> {
+                    allowedWarnings.allowFromNow(node::equals, FaultWarnings.DAMAGED_RELAY_DISK);
                     flipRandomBits(disk, random);
                 }));
     }
 
-    static InjectableFault createFileRollbackFault(OfficeProcess office, OfficeObserver observer) {
+    static InjectableFault createFileRollbackFault(OfficeProcess office, OfficeObserver observer, Tills tills) {
         return createRestartFault(
                 "office file rollback",
                 office,
-                _ -> observer.restoreDatabase(() -> swapWithBackup(office.getDirectory())));
+                _ -> observer.restoreDatabase(
+                        () -> tills.replaceDatabase(office, false, () -> swapWithBackup(office.getDirectory()))));
+    }
+
+    /** Replaces the SQLite file of {@code office} by a copy of that of {@code original}, which goes on running. */
+    static InjectableFault createFileCopyFault(
+            OfficeProcess office, Till original, OfficeObserver observer, Tills tills) {
+        Path file = Path.of(office.getDatabase().getTarget());
+        Path copy = Path.of(office.getDirectory() + ".copy");
+        return createRestartFault("office file copy", office, _ -> {
+            original.backUpDatabase(copy);
+            observer.restoreDatabase(() -> tills.replaceDatabase(office, true, () -> {
+                List.of("", "-wal", "-shm").forEach(suffix -> FileTrees.deleteTree(Path.of(file + suffix)));
+                try {
+                    Files.move(copy, file);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }));
+        });
     }
 
     static InjectableFault createCrashFault(String name, Supplier<PostgresServer> server) {

@@ -12,13 +12,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,10 +27,16 @@ final class LocalRole extends FaultTestRole {
     /** All faults heal after each round, so that a later restart cannot hide a stalled node. */
     private static final int FAULTS_PER_ROUND = 25;
 
+    /** The named devices of the first office, in a run with tills or edges. */
+    private static final int DEVICE_COUNT = 2;
+
     private static final String SOURCE_NAME = "source";
 
     @Mixin
     private WorkloadOptions workloadOptions;
+
+    @Mixin
+    private AddedTables addedTables;
 
     @Mixin
     private RetentionOptions retention;
@@ -65,10 +67,21 @@ final class LocalRole extends FaultTestRole {
                     "Sample memory and disk use and require it to be bounded. Never restarts the first relay and office.")
     private boolean soak;
 
-    private final List<InjectableFault> faults = new ArrayList<>();
-    private final AllowedWarnings allowedWarnings = new AllowedWarnings();
+    private final FaultRegistry registry = new FaultRegistry();
+    private final List<InjectableFault> faults = registry.faults();
+    private final AllowedWarnings allowedWarnings = registry.allowedWarnings();
     private final List<TcpProxy> sourceProxies = new ArrayList<>();
     private final Deque<SourceFailover.Kind> pendingFailovers = new ArrayDeque<>();
+
+    private record RunningNodes(
+            LocalCluster cluster, ObservedOffices offices, Tills tills, Optional<EdgeNetwork> edges) {
+        /** The checks of each moment at which all faults have healed. */
+        void checkRecovery(RunReport report) {
+            offices.checkActivation();
+            tills.checkProgress();
+            edges.ifPresent(network -> network.checkForeignRows(report));
+        }
+    }
 
     @Override
     void runRole(RunReport report) {
@@ -82,21 +95,29 @@ final class LocalRole extends FaultTestRole {
                 TcpProxy writerProxy = TcpProxy.start(servers.getNewest().getPort());
                 LocalCluster cluster = directories.createCluster(
                         writerProxy.routeDatabase(SourceServers.getDatabase(servers.getNewest())));
-                ObservedOffices offices = new ObservedOffices(cluster, report)) {
-            addFaults(
+                ObservedOffices offices = new ObservedOffices(cluster, addedTables, report);
+                Tills tills = new Tills(cluster, report, new SplittableRandom(-workloadOptions.seed))) {
+            registry.addFaults(
                     List.of(FaultCatalog.createCrashFault(SOURCE_NAME, servers::getNewest)),
                     WarningScope.SOURCE_OUTAGE,
                     WarningScope.RELAY_OUTAGE);
-            addFaults(
+            registry.addFaults(
                     List.of(FaultCatalog.createCrashFault("office database", offices::getOfficeServer)),
                     WarningScope.forDatabaseConnection(WarningScope::isPostgresOffice),
                     WarningScope.forRelayConnection(WarningScope::isPostgresOffice));
-            try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, cluster, report)) {
+            Optional<EdgeNetwork> edges;
+            try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, addedTables, cluster, report)) {
                 cluster.createAllTokens();
                 workload.startWriters();
                 Runnable endStartup = WarningScope.beginFault(allowedWarnings, WarningScope.RELAY_OUTAGE);
                 startRelays(cluster, servers.getNewest());
-                startOffices(cluster, offices, workload.getOfficeIds());
+                ClientLinks links = new ClientLinks(cluster);
+                edges = addedTables.hasEdges
+                        ? Optional.of(
+                                new EdgeNetwork(cluster, links, registry, workload, retention.formatEdgeArguments()))
+                        : Optional.empty();
+                RunningNodes nodes = new RunningNodes(cluster, offices, tills, edges);
+                startOffices(nodes, links, workload.getOfficeIds());
                 selectFaults(cluster);
                 SourceFailover failover = new SourceFailover(
                         servers,
@@ -110,22 +131,14 @@ final class LocalRole extends FaultTestRole {
                         offices.awaitFirstLoads(startup);
                         endStartup.run();
                     });
-                    injectFaults(cluster, workload, failover, offices, report);
+                    injectFaults(nodes, workload, failover, report);
                 }
             }
             report.logEvent("writes and faults have ended");
+            tills.checkWrites();
             offices.checkPromises(servers.openBranches());
+            edges.ifPresent(network -> network.checkFinalDisks(report));
             checkNodes(cluster, allowedWarnings, report);
-        }
-    }
-
-    /** Adds {@code newFaults}, each of which explains the warnings of {@code scopes} until nodes must have recovered from it. */
-    private void addFaults(List<InjectableFault> newFaults, WarningScope... scopes) {
-        for (InjectableFault fault : newFaults) {
-            Queue<Runnable> endActions = new ConcurrentLinkedQueue<>();
-            faults.add(fault.withHooks(
-                    () -> endActions.add(WarningScope.beginFault(allowedWarnings, scopes)),
-                    () -> endActions.remove().run()));
         }
     }
 
@@ -137,39 +150,61 @@ final class LocalRole extends FaultTestRole {
                     proxy.routeDatabase(SourceServers.getDatabase(server)),
                     retention.formatArguments().toArray(String[]::new));
             WarningScope lostSource = WarningScope.forDatabaseConnection(relay::equals);
-            addFaults(FaultCatalog.listProcessFaults("relay", relay), lostSource, WarningScope.RELAY_OUTAGE);
-            addFaults(FaultCatalog.listDiskFaults(relay, allowedWarnings), WarningScope.RELAY_OUTAGE);
-            addFaults(
+            registry.addFaults(FaultCatalog.listProcessFaults("relay", relay), lostSource, WarningScope.RELAY_OUTAGE);
+            registry.addFaults(
+                    FaultCatalog.listDiskFaults("relay", relay, relay.getDataDirectory(), allowedWarnings),
+                    WarningScope.RELAY_OUTAGE);
+            registry.addFaults(
                     FaultCatalog.listLinkFaults("source link", relay.getName(), List.of(proxy)),
                     lostSource,
                     WarningScope.RELAY_OUTAGE);
         }
     }
 
-    /** Each pair of office and relay has its own proxy, so that either end can be cut off alone. */
-    private void startOffices(LocalCluster cluster, ObservedOffices offices, List<String> officeIds) {
-        Map<RelayProcess, List<TcpProxy>> proxiesByRelay = new LinkedHashMap<>();
-        for (String officeId : officeIds) {
-            List<TcpProxy> proxies = new ArrayList<>();
-            for (RelayProcess relay : cluster.getRelays()) {
-                proxies.add(cluster.startProxy(relay.getPort()));
-                proxiesByRelay.computeIfAbsent(relay, _ -> new ArrayList<>()).add(proxies.getLast());
-            }
-            OfficeProcess office = offices.startOffice(
-                    officeId, proxies.stream().map(TcpProxy::getAddress).toList());
-            WarningScope lostRelay = WarningScope.forRelayConnection(office::equals);
-            addFaults(
-                    FaultCatalog.listProcessFaults("office", office),
-                    lostRelay,
-                    WarningScope.forDatabaseConnection(office::equals));
-            addFaults(FaultCatalog.listLinkFaults("office link", office.getName(), proxies), lostRelay);
-            if (office.getDatabase().isSqlite()) {
-                addFaults(
-                        List.of(FaultCatalog.createFileRollbackFault(office, offices.getObserver(office))), lostRelay);
-            }
+    private void startOffices(RunningNodes nodes, ClientLinks links, List<String> officeIds) {
+        List<RelayProcess> relays = nodes.cluster().getRelays();
+        for (int index = 0; index < officeIds.size(); index++) {
+            List<TcpProxy> proxies = links.connectTo(
+                    nodes.edges().isPresent() ? nodes.edges().get().listParents(index) : relays);
+            addOffice(
+                    nodes,
+                    nodes.offices().startOffice(officeIds.get(index), ClientLinks.listAddresses(proxies)),
+                    proxies,
+                    officeIds);
         }
-        proxiesByRelay.forEach((relay, proxies) -> addFaults(
-                FaultCatalog.listLinkFaults("relay link", relay.getName(), proxies), WarningScope.RELAY_OUTAGE));
+        OfficeProcess first = nodes.cluster().getOffices().getFirst();
+        for (int index = 0; index < DEVICE_COUNT && (addedTables.hasTills || addedTables.hasEdges); index++) {
+            List<TcpProxy> proxies = links.connectTo(
+                    nodes.edges().isPresent() ? nodes.edges().get().listDeviceParents(index) : relays);
+            OfficeProcess device = nodes.offices()
+                    .startDevice(first.getOfficeId(), "till" + index, ClientLinks.listAddresses(proxies));
+            addOffice(nodes, device, proxies, officeIds);
+            nodes.tills()
+                    .findTill(first)
+                    .ifPresent(original -> registry.addFaults(
+                            List.of(FaultCatalog.createFileCopyFault(
+                                    device, original, nodes.offices().getObserver(device), nodes.tills())),
+                            WarningScope.forRelayConnection(device::equals)));
+        }
+        links.addParentFaults(registry);
+    }
+
+    private void addOffice(RunningNodes nodes, OfficeProcess office, List<TcpProxy> proxies, List<String> officeIds) {
+        if (addedTables.hasTills) {
+            nodes.tills().startTill(office, officeIds);
+        }
+        WarningScope lostRelay = WarningScope.forRelayConnection(office::equals);
+        registry.addFaults(
+                FaultCatalog.listProcessFaults("office", office),
+                lostRelay,
+                WarningScope.forDatabaseConnection(office::equals));
+        registry.addFaults(FaultCatalog.listLinkFaults("office link", office.getName(), proxies), lostRelay);
+        if (office.getDatabase().isSqlite()) {
+            registry.addFaults(
+                    List.of(FaultCatalog.createFileRollbackFault(
+                            office, nodes.offices().getObserver(office), nodes.tills())),
+                    lostRelay);
+        }
     }
 
     private void selectFaults(LocalCluster cluster) {
@@ -195,7 +230,7 @@ final class LocalRole extends FaultTestRole {
     }
 
     private void runNextFailover(
-            SourceFailover failover, SplittableRandom seeds, ObservedOffices offices, RunReport report) {
+            SourceFailover failover, SplittableRandom seeds, RunningNodes nodes, RunReport report) {
         SourceFailover.Kind kind = pendingFailovers.remove();
         List<InjectableFault> otherFaults = faults.stream()
                 .filter(fault -> !fault.targetName().equals(SOURCE_NAME))
@@ -210,19 +245,22 @@ final class LocalRole extends FaultTestRole {
                         WarningScope.SOURCE_OUTAGE,
                         WarningScope.RELAY_OUTAGE,
                         WarningScope.FOREIGN_HISTORY);
-        failover.runFailover(
+        Runnable runFailover = () -> failover.runFailover(
                 kind,
-                () -> new FaultInjector(otherFaults, otherFaultCount, seeds, offices::countObservedStates, report),
-                offices::checkActivation);
+                () -> new FaultInjector(
+                        otherFaults, otherFaultCount, seeds, nodes.offices()::countObservedStates, report),
+                () -> nodes.checkRecovery(report));
+        if (kind == SourceFailover.Kind.SWITCHOVER) {
+            runFailover.run();
+        } else {
+            nodes.tills().runLossOfHistory(runFailover);
+        }
         endFailover.run();
     }
 
     private void injectFaults(
-            LocalCluster cluster,
-            ScenarioWorkload workload,
-            SourceFailover failover,
-            ObservedOffices offices,
-            RunReport report) {
+            RunningNodes nodes, ScenarioWorkload workload, SourceFailover failover, RunReport report) {
+        LocalCluster cluster = nodes.cluster();
         Instant startTime = Instant.now();
         Optional<ResourceSampler> sampler = soak ? Optional.of(new ResourceSampler(cluster, report)) : Optional.empty();
         try (BackgroundTasks sampling = new BackgroundTasks(report)) {
@@ -233,15 +271,15 @@ final class LocalRole extends FaultTestRole {
             while (!report.hasFailed() && !(isComplete.getAsBoolean() && pendingFailovers.isEmpty())) {
                 long roundEnd = report.getCount(FaultInjector.COUNTER) + FAULTS_PER_ROUND;
                 try (FaultInjector _ =
-                        new FaultInjector(faults, concurrency, seeds, offices::countObservedStates, report)) {
+                        new FaultInjector(faults, concurrency, seeds, nodes.offices()::countObservedStates, report)) {
                     runUntil(
                             cluster,
                             report,
                             () -> isComplete.getAsBoolean() || report.getCount(FaultInjector.COUNTER) >= roundEnd);
                 }
-                offices.checkActivation();
+                nodes.checkRecovery(report);
                 if (!report.hasFailed() && !pendingFailovers.isEmpty()) {
-                    runNextFailover(failover, seeds, offices, report);
+                    runNextFailover(failover, seeds, nodes, report);
                 }
                 cluster.findUnexpectedExits().forEach(report::addFailure);
             }

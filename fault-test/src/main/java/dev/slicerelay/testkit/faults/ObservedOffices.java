@@ -31,11 +31,13 @@ final class ObservedOffices implements AutoCloseable {
     private static final String CONVERGENCE_TIMEOUT = "60s";
 
     private final LocalCluster cluster;
+    private final AddedTables addedTables;
     private final RunReport report;
     private final PostgresServer officeServer;
     private final Map<OfficeProcess, OfficeObserver> observers = new LinkedHashMap<>();
 
-    ObservedOffices(LocalCluster cluster, RunReport report) {
+    ObservedOffices(LocalCluster cluster, AddedTables addedTables, RunReport report) {
+        this.addedTables = addedTables;
         this.cluster = cluster;
         this.report = report;
         officeServer = PostgresServer.open(cluster.getDirectory().resolve("office-postgres"), Map.of());
@@ -50,15 +52,31 @@ final class ObservedOffices implements AutoCloseable {
         return requireNonNull(observers.get(office));
     }
 
-    /** Starts an office. The second of every three uses PostgreSQL, and the others SQLite. The third of six never merges pages. */
+    /** Starts an office. The second of every three uses PostgreSQL, and the others SQLite. The third of six never merges pages,
+     * and the first and the fourth store each table with scattered keys in arrival order. */
     OfficeProcess startOffice(String officeId, List<String> relayAddresses) {
         Database database = observers.size() % 3 == 1
                 ? openPostgresDatabase("office_" + observers.size())
                 : cluster.createOfficeDatabase(officeId, DatabaseKind.SQLITE);
         String[] options = observers.size() % 6 == 2 ? new String[] {"--no-page-merge"} : new String[0];
-        OfficeProcess office = cluster.startOffice(officeId, database, relayAddresses, options);
+        List<String> javaOptions = observers.size() % 6 == 0 || observers.size() % 6 == 3
+                ? List.of("-Dslicerelay.minArrivalOrderRows=1")
+                : List.of();
+        return observeOffice(cluster.startOffice(javaOptions, officeId, database, relayAddresses, options));
+    }
+
+    OfficeProcess startDevice(String officeId, String deviceName, List<String> relayAddresses) {
+        return observeOffice(cluster.startDevice(officeId, deviceName, relayAddresses));
+    }
+
+    private OfficeProcess observeOffice(OfficeProcess office) {
         observers.put(
-                office, new OfficeObserver(database, getObservationLog(officeId, report), MAX_OBSERVATION_INTERVAL));
+                office,
+                new OfficeObserver(
+                        office.getDatabase(),
+                        AddedTables::isUnrecordedTable,
+                        getObservationLog(office.getName(), report),
+                        MAX_OBSERVATION_INTERVAL));
         return office;
     }
 
@@ -115,7 +133,7 @@ final class ObservedOffices implements AutoCloseable {
     void checkPromises(List<SourceBranch> sources) {
         checkConvergence();
         observers.values().forEach(OfficeObserver::close);
-        observers.keySet().forEach(office -> checkHistory(sources, office.getOfficeId(), report));
+        observers.keySet().forEach(office -> checkHistory(sources, office.getOfficeId(), office.getName(), report));
         observers.keySet().stream()
                 .filter(office -> office.getDatabase().isSqlite())
                 .forEach(this::checkSqliteFile);
@@ -126,25 +144,22 @@ final class ObservedOffices implements AutoCloseable {
         }
     }
 
-    static void checkHistory(List<SourceBranch> sources, String officeId, RunReport report) {
+    static void checkHistory(List<SourceBranch> sources, String officeId, String nodeName, RunReport report) {
         HistoryChecker.CheckResult checkResult =
-                HistoryChecker.checkOffice(sources, officeId, getObservationLog(officeId, report));
+                HistoryChecker.checkOffice(sources, officeId, getObservationLog(nodeName, report));
         report.addCount("office states checked", checkResult.stateCount());
         report.addCount("office states in violation", checkResult.violationCount());
-        checkResult.violations().forEach(report::addFailure);
+        checkResult.violations().forEach(violation -> report.addFailure(nodeName + ": " + violation));
         if (checkResult.stateCount() < 2) {
-            report.addFailure("The observer saw no change at office " + officeId);
+            report.addFailure("The observer saw no change at " + nodeName);
         }
     }
 
     /** Observers read no index and no free page, which a page merge also writes. */
     private void checkSqliteFile(OfficeProcess office) {
-        report.addCount(
-                "page merges",
-                office.readLog()
-                        .lines()
-                        .filter(line -> line.contains(" as a page merge "))
-                        .count());
+        report.addCount("page merges", countLogLines(office, " as a page merge "));
+        report.addCount("page merges through the WAL", countLogLines(office, "A page merge writes through the WAL"));
+        report.addCount("tables rewritten in arrival order", countLogLines(office, " in arrival order in "));
         List<String> problems = office.getDatabase().queryRows("PRAGMA integrity_check(8)");
         if (!problems.equals(List.of("ok"))) {
             report.addCount("office states in violation", 1);
@@ -152,18 +167,22 @@ final class ObservedOffices implements AutoCloseable {
         }
     }
 
+    private static long countLogLines(OfficeProcess office, String text) {
+        return office.readLog().lines().filter(line -> line.contains(text)).count();
+    }
+
     private void checkFinalState(OfficeProcess office) {
         String rulesText = CommitRecorder.readCurrentRules(cluster.getSource());
         List<String> differences =
-                new SliceOracle(cluster.getSource(), LoadTable.appendRule(rulesText)).findDifferences(office);
+                new SliceOracle(cluster.getSource(), addedTables.appendRules(rulesText)).findDifferences(office);
         if (!differences.isEmpty()) {
             report.addFailure("Office " + office.getOfficeId() + " differs from its final slice:\n    "
                     + differences.stream().limit(8).collect(Collectors.joining("\n    ")));
         }
     }
 
-    private static Path getObservationLog(String officeId, RunReport report) {
-        return report.getOutputDirectory().resolve(LocalCluster.formatOfficeName(officeId) + ".observations");
+    private static Path getObservationLog(String nodeName, RunReport report) {
+        return report.getOutputDirectory().resolve(nodeName + ".observations");
     }
 
     @Override

@@ -35,7 +35,7 @@ final class OfficesRole extends FaultTestRole {
                 .map(address -> addDefaultPort(address, DEFAULT_RELAY_PORT))
                 .toList();
         try (LocalCluster cluster = directories.createCluster(source);
-                ObservedOffices offices = new ObservedOffices(cluster, report)) {
+                ObservedOffices offices = new ObservedOffices(cluster, new AddedTables(), report)) {
             runUntil(cluster, report, () -> readRunFlag(source, "installed"));
             officeIds.forEach(officeId -> offices.startOffice(officeId, relays));
             report.logEvent("offices started");

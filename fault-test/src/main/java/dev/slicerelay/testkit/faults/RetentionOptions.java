@@ -11,6 +11,10 @@ final class RetentionOptions {
     @Option(names = "--log-retention", description = "Passed to each relay (default: ${DEFAULT-VALUE}).")
     private String logRetention = "60s";
 
+    List<String> formatEdgeArguments() {
+        return List.of("--log-retention", logRetention);
+    }
+
     List<String> formatArguments() {
         return List.of("--journal-retention", journalRetention, "--log-retention", logRetention);
     }

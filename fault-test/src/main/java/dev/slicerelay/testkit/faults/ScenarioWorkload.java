@@ -6,6 +6,7 @@ import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.faults.FaultScenario.ScenarioTransaction;
 import dev.slicerelay.testkit.history.CommitRecorder;
+import dev.slicerelay.testkit.tills.TillTables;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,6 +23,7 @@ final class ScenarioWorkload implements AutoCloseable {
     private static final int SCENARIO_WRITER_COUNT = 6;
     private static final int LOAD_WRITER_COUNT = 4;
     private static final int EXTRA_WRITER_RATE = 10;
+    private static final int REASSIGNMENT_RATE = 4;
     private static final double ROLLBACK_PROBABILITY = 0.03;
     /** The number of transactions per second, of each kind, that stay open while later ones commit. */
     private static final double LATE_COMMIT_RATE = 0.4;
@@ -30,6 +32,7 @@ final class ScenarioWorkload implements AutoCloseable {
     private static final int MIN_FAILURES_OF_BROKEN_TRANSACTION = 10;
 
     private final WorkloadOptions options;
+    private final AddedTables addedTables;
     private final FaultScenario scenario;
     private final Database source;
     private final RunReport report;
@@ -40,15 +43,16 @@ final class ScenarioWorkload implements AutoCloseable {
     private final BackgroundTasks tasks;
 
     /** Prepares the source. Nothing is written until {@link #startWriters}. */
-    ScenarioWorkload(WorkloadOptions options, LocalCluster cluster, RunReport report) {
+    ScenarioWorkload(WorkloadOptions options, AddedTables addedTables, LocalCluster cluster, RunReport report) {
         this.options = options;
+        this.addedTables = addedTables;
         this.report = report;
         scenario = FaultScenario.load(options.scenarioDirectory);
         source = cluster.getSource();
         recorder = new CommitRecorder(scenario.manifest().offices());
         loadTable = new LoadTable(options.loadRowCount);
         tasks = new BackgroundTasks(report);
-        stepRunner = new StepRunner(scenario, cluster, recorder, report);
+        stepRunner = new StepRunner(scenario, cluster, recorder, addedTables, report);
         report.logEvent("scenario " + options.scenarioDirectory + ", seed " + options.seed);
         stepRunner.prepareSource(loadTable);
     }
@@ -71,9 +75,26 @@ final class ScenarioWorkload implements AutoCloseable {
             TransactionWriter writer = new TransactionWriter(seeds.split(), options.loadRate, LOAD_WRITER_COUNT);
             tasks.startTask(() -> writer.repeatAction(source, tasks, writer::runLoadTransaction));
         }
+        if (addedTables.hasTills) {
+            TransactionWriter writer = new TransactionWriter(seeds.split(), REASSIGNMENT_RATE, 1);
+            tasks.startTask(() -> writer.repeatAction(
+                    source, tasks, connection -> TillTables.commitRandomChange(connection, writer.random)));
+        }
+        if (addedTables.hasEdges) {
+            TransactionWriter writer = new TransactionWriter(seeds.split(), 1, 1);
+            tasks.startTask(() -> writer.repeatAction(source, tasks, RegionCanaries::updateRows));
+        }
         if (options.stepSeconds > 0) {
             tasks.startPeriodicTask(Duration.ofSeconds(options.stepSeconds), stepRunner::applyNextStep);
         }
+    }
+
+    /** Commits and records {@code sql}. After a lost connection, it may commit twice. */
+    void commitSql(String name, String sql) {
+        stepRunner.retryTransaction(name, connection -> {
+            Queries.execute(connection, sql);
+            recorder.commitTransaction(connection, name);
+        });
     }
 
     /** Starts a slow writer of the load table at another server, which runs until the result is closed. */

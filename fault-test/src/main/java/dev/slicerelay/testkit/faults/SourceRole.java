@@ -34,7 +34,8 @@ final class SourceRole extends FaultTestRole {
                 LocalCluster cluster = directories.createCluster(server.getDatabase("postgres"))) {
             Database source = cluster.getSource();
             if (!readRunFlag(source, "finished")) {
-                try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, cluster, report)) {
+                try (ScenarioWorkload workload =
+                        new ScenarioWorkload(workloadOptions, new AddedTables(), cluster, report)) {
                     Instant startTime = Instant.ofEpochSecond(
                             source.queryLong("SELECT extract(epoch FROM started_at)::bigint FROM fault_test.run"));
                     workload.startWriters();

@@ -21,7 +21,7 @@ final class SourceServers implements AutoCloseable {
     SourceServers(Path dataDirectory) {
         this.dataDirectory = dataDirectory;
         do {
-            servers.add(PostgresServer.open(getDirectory(servers.size()), Map.of()));
+            servers.add(PostgresServer.open(getDirectory(servers.size()), Map.of("track_commit_timestamp", "on")));
         } while (Files.exists(getDirectory(servers.size())));
     }
 

@@ -26,10 +26,17 @@ final class StepRunner {
     private final FaultScenario scenario;
     private final LocalCluster cluster;
     private final CommitRecorder recorder;
+    private final AddedTables addedTables;
     private final RunReport report;
     private volatile int completedStepCount;
 
-    StepRunner(FaultScenario scenario, LocalCluster cluster, CommitRecorder recorder, RunReport report) {
+    StepRunner(
+            FaultScenario scenario,
+            LocalCluster cluster,
+            CommitRecorder recorder,
+            AddedTables addedTables,
+            RunReport report) {
+        this.addedTables = addedTables;
         this.scenario = scenario;
         this.cluster = cluster;
         this.recorder = recorder;
@@ -45,6 +52,10 @@ final class StepRunner {
             retryTransaction("set-up", connection -> {
                 CommitRecorder.createTables(connection);
                 CommitRecorder.commitLoadTransaction(connection, loadTable.createTable(connection));
+                addedTables.createTables(
+                        connection,
+                        scenario.readFile("rules.yaml"),
+                        scenario.manifest().offices());
                 CommitRecorder.addRules(connection, scenario.readFile("rules.yaml"));
                 Queries.execute(
                         connection,
@@ -98,7 +109,7 @@ final class StepRunner {
 
     private void installRules(String rulesText) {
         Path rulesFile =
-                FileTrees.writeText(cluster.getDirectory().resolve("rules.yaml"), LoadTable.appendRule(rulesText));
+                FileTrees.writeText(cluster.getDirectory().resolve("rules.yaml"), addedTables.appendRules(rulesText));
         Polling.waitUntil("init succeeds", RETRY_TIMEOUT, () -> {
             CommandResult result = cluster.runCommand("init", "--allow-removal", "--rules", rulesFile.toString());
             if (result.exitStatus() == USAGE_EXIT_STATUS) {
@@ -116,7 +127,7 @@ final class StepRunner {
         });
     }
 
-    private void retryTransaction(String name, Queries.ConnectionAction action) {
+    void retryTransaction(String name, Queries.ConnectionAction action) {
         Polling.waitUntil("step '" + name + "' commits", RETRY_TIMEOUT, () -> {
             try (Connection connection = cluster.getSource().connect()) {
                 connection.setAutoCommit(false);

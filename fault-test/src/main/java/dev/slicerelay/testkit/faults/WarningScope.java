@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** The warnings that a fault explains, and the nodes that may log them. */
 record WarningScope(Predicate<NodeProcess> nodes, String regex) {
-    static final WarningScope RELAY_OUTAGE = forRelayConnection(OfficeProcess.class::isInstance);
+    static final WarningScope RELAY_OUTAGE = forRelayConnection(node -> !(node instanceof RelayProcess));
     static final WarningScope SOURCE_OUTAGE = forDatabaseConnection(RelayProcess.class::isInstance);
     static final WarningScope FOREIGN_HISTORY =
             new WarningScope(OfficeProcess.class::isInstance, FaultWarnings.FOREIGN_HISTORY);
@@ -21,7 +21,9 @@ record WarningScope(Predicate<NodeProcess> nodes, String regex) {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
     static WarningScope forRelayConnection(Predicate<NodeProcess> nodes) {
-        return new WarningScope(nodes, FaultWarnings.RELAY_NOT_READY + "|" + FaultWarnings.LOST_RELAY);
+        return new WarningScope(
+                nodes,
+                FaultWarnings.RELAY_NOT_READY + "|" + FaultWarnings.LOST_RELAY + "|" + FaultWarnings.LOST_PARENT);
     }
 
     static WarningScope forDatabaseConnection(Predicate<NodeProcess> nodes) {

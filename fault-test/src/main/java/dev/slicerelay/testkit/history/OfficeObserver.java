@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class OfficeObserver implements AutoCloseable {
     static final String RESTORED = "restored";
 
     private final Database database;
+    private final Predicate<String> isSkippedTable;
     private final Path logFile;
     private final TrackedRows trackedRows = new TrackedRows();
     private final CompletableFuture<Void> loop;
@@ -40,6 +42,12 @@ public final class OfficeObserver implements AutoCloseable {
 
     /** Starts to observe {@code database}, with a random pause of up to {@code maxInterval} between reads. */
     public OfficeObserver(Database database, Path logFile, Duration maxInterval) {
+        this(database, _ -> false, logFile, maxInterval);
+    }
+
+    /** As above, but does not read the tables whose names match {@code isSkippedTable}. */
+    public OfficeObserver(Database database, Predicate<String> isSkippedTable, Path logFile, Duration maxInterval) {
+        this.isSkippedTable = isSkippedTable;
         this.database = database;
         this.logFile = logFile;
         // Ends a partial line that a killed observer may have left.
@@ -78,7 +86,7 @@ public final class OfficeObserver implements AutoCloseable {
         lock.lock();
         try {
             if (reader == null) {
-                reader = new OfficeStateReader(database);
+                reader = new OfficeStateReader(database, isSkippedTable);
             }
             List<String> rows = new ArrayList<>();
             List<String> loadRows = new ArrayList<>();

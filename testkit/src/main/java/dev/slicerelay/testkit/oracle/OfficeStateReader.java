@@ -8,13 +8,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Reads everything in an office database under one snapshot, as an application would. It needs no source schema. */
 public final class OfficeStateReader implements AutoCloseable {
     private final Connection connection;
     private final boolean isSqlite;
+    private final Predicate<String> isSkippedTable;
 
     public OfficeStateReader(Database office) throws SQLException {
+        this(office, _ -> false);
+    }
+
+    public OfficeStateReader(Database office, Predicate<String> isSkippedTable) throws SQLException {
+        this.isSkippedTable = isSkippedTable;
         connection = SliceOracle.openSnapshot(office);
         isSqlite = office.isSqlite();
     }
@@ -58,6 +65,7 @@ public final class OfficeStateReader implements AutoCloseable {
             Relation.readAll(connection).forEach(relation -> tables.put(relation.name(), relation.sqlName()));
         }
         tables.keySet().removeIf(name -> name.startsWith("_slicerelay"));
+        tables.keySet().removeIf(isSkippedTable);
         return tables;
     }
 

@@ -1,0 +1,78 @@
+package dev.slicerelay.testkit.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.testkit.Queries;
+import dev.slicerelay.testkit.oracle.ResolvedRules;
+import dev.slicerelay.testkit.tills.TillTables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The optional parts of a run, and the tables and rules that they add to any scenario. */
+final class AddedTables {
+    @Option(names = "--tills", description = "Commit writes to the outbox of every office, and check their outcomes.")
+    boolean hasTills;
+
+    @Option(names = "--edges", description = "Serve most offices through edges, and move them between two regions.")
+    boolean hasEdges;
+
+    /** Returns whether an office has this table although the record of commits does not cover it. */
+    static boolean isUnrecordedTable(String tableName) {
+        return tableName.startsWith(TillTables.TABLE_PREFIX)
+                || tableName.equals(RegionCanaries.TABLE)
+                || tableName.startsWith("slicerelay_outbox");
+    }
+
+    void createTables(Connection connection, String rulesText, List<String> officeIds) throws SQLException {
+        if (!hasTills && !hasEdges) {
+            return;
+        }
+        Queries.execute(connection, "CREATE TABLE fault_test.office (number integer, id text)");
+        for (int index = 0; index < officeIds.size(); index++) {
+            Queries.execute(
+                    connection,
+                    "INSERT INTO fault_test.office VALUES (" + index + ", " + Queries.quoteLiteral(officeIds.get(index))
+                            + ")");
+        }
+        String[] table = Queries.queryRows(
+                        connection,
+                        "SELECT indrelid::regclass::text, format_type(atttypid, atttypmod), quote_ident(attname) FROM pg_index JOIN pg_class ON oid = indrelid"
+                                + " JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0] WHERE indisprimary AND lower(relname) = lower(?)",
+                        row -> new String[] {row.getString(1), row.getString(2), row.getString(3)},
+                        ResolvedRules.parseYaml(rulesText).path("offices").asText())
+                .getFirst();
+        if (hasTills) {
+            TillTables.createTables(connection, table[1]);
+        }
+        if (hasEdges) {
+            RegionCanaries.createTable(connection, table[1]);
+            Queries.execute(
+                    connection,
+                    "ALTER TABLE " + table[0] + " ADD " + EdgeNetwork.REGION_COLUMN + " integer DEFAULT 1; UPDATE "
+                            + table[0] + " t SET " + EdgeNetwork.REGION_COLUMN
+                            + " = 1 + o.number % 2 FROM fault_test.office o WHERE o.id = t." + table[2] + "::text");
+        }
+    }
+
+    /** Returns {@code rulesText} with the rules of the load table and of these tables. */
+    String appendRules(String rulesText) {
+        ObjectNode document = (ObjectNode) ResolvedRules.parseYaml(LoadTable.appendRule(rulesText));
+        if (hasTills) {
+            ResolvedRules.parseYaml(TillTables.readRules())
+                    .forEachEntry((key, entries) -> entries.forEach(document.withArrayProperty(key)::add));
+        }
+        if (hasEdges) {
+            JsonNode offices = document.path("offices");
+            document.putObject("offices")
+                    .put("region_column", EdgeNetwork.REGION_COLUMN)
+                    .set("table", offices);
+            document.withArrayProperty("rules")
+                    .addObject()
+                    .put("table", RegionCanaries.TABLE)
+                    .put("office_column", "office_id");
+        }
+        return document.toPrettyString();
+    }
+}
