@@ -41,7 +41,7 @@ final class AddedTables {
                         "SELECT indrelid::regclass::text, format_type(atttypid, atttypmod), quote_ident(attname) FROM pg_index JOIN pg_class ON oid = indrelid"
                                 + " JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0] WHERE indisprimary AND lower(relname) = lower(?)",
                         row -> new String[] {row.getString(1), row.getString(2), row.getString(3)},
-                        ResolvedRules.parseYaml(rulesText).path("offices").asText())
+                        expandOffices(ResolvedRules.parseYaml(rulesText)).path("table").asText())
                 .getFirst();
         if (hasTills) {
             TillTables.createTables(connection, table[1]);
@@ -64,15 +64,18 @@ final class AddedTables {
                     .forEachEntry((key, entries) -> entries.forEach(document.withArrayProperty(key)::add));
         }
         if (hasEdges) {
-            JsonNode offices = document.path("offices");
-            document.putObject("offices")
-                    .put("region_column", EdgeNetwork.REGION_COLUMN)
-                    .set("table", offices);
+            expandOffices(document).put("region_column", EdgeNetwork.REGION_COLUMN);
             document.withArrayProperty("rules")
                     .addObject()
                     .put("table", RegionCanaries.TABLE)
                     .put("office_column", "office_id");
         }
         return document.toPrettyString();
+    }
+
+    /** Returns the entry {@code offices} of {@code document}, which it first converts to the form of a mapping. */
+    private static ObjectNode expandOffices(JsonNode document) {
+        JsonNode offices = document.path("offices");
+        return offices.isObject() ? (ObjectNode) offices : ((ObjectNode) document).putObject("offices").set("table", offices);
     }
 }
