@@ -30,6 +30,7 @@ final class EdgeNetwork {
                     + " JOIN pg_attribute key ON key.attrelid = indrelid AND key.attnum = indkey[0] WHERE region.attname = '"
                     + REGION_COLUMN + "'";
 
+    private static final String VIOLATION_COUNTER = "edge disks in violation";
     private static final int FIXED_OFFICE_COUNT = 2;
     private static final Duration ERASURE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -120,6 +121,7 @@ final class EdgeNetwork {
             found.removeIf(officeId -> mayHaveServed(edge, officeId));
             report.addCount("edge disks scanned", 1);
             if (!found.isEmpty()) {
+                report.addCount(VIOLATION_COUNTER, 1);
                 report.addFailure("The disk of " + edge.getName() + " has rows of the offices " + found
                         + ", which it has never served");
             }
@@ -151,6 +153,7 @@ final class EdgeNetwork {
                 found = canaries.findOffices(edge.getDataDirectory());
             }
             if (!found.equals(expected)) {
+                report.addCount(VIOLATION_COUNTER, 1);
                 report.addFailure("The disk of " + edge.getName() + " has rows of the offices " + found
                         + ", instead of " + expected);
             }

@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 
 /** The tills of a run, each with a thread that writes and reads. A run without {@code --tills} has none. */
 final class Tills implements AutoCloseable {
-    private static final String VIOLATION_COUNTER = "violations by office writes";
+    private static final String VIOLATION_COUNTER = "office writes in violation";
     private static final int MAX_DESCRIBED_VIOLATIONS = 8;
     private static final int MAX_PAUSE_MILLIS = 400;
     private static final double BURST_PROBABILITY = 0.01;
