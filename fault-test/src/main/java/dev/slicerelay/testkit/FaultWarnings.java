@@ -30,8 +30,6 @@ public final class FaultWarnings {
     public static final String OUTSIDE_SCOPE =
             "rejected the session \\(OUTSIDE_SCOPE\\)|Cannot follow relay .* and so not the edge of office";
 
-    public static final String LOST_PARENT = "Cannot follow relay";
-
     public static final String DAMAGED_RELAY_DISK =
             "The checkpoint in \\S+ is unusable|Cannot read log segment|fails its checksum";
 

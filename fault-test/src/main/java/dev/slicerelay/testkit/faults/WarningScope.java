@@ -23,7 +23,7 @@ record WarningScope(Predicate<NodeProcess> nodes, String regex) {
     static WarningScope forRelayConnection(Predicate<NodeProcess> nodes) {
         return new WarningScope(
                 nodes,
-                FaultWarnings.RELAY_NOT_READY + "|" + FaultWarnings.LOST_RELAY + "|" + FaultWarnings.LOST_PARENT);
+                FaultWarnings.RELAY_NOT_READY + "|" + FaultWarnings.LOST_RELAY);
     }
 
     static WarningScope forDatabaseConnection(Predicate<NodeProcess> nodes) {
