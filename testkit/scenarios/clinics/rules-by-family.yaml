@@ -1,4 +1,4 @@
-offices: Clinic
+offices: {table: Clinic, identity_column: code}
 rules:
   - {table: Front Desk.Patient, office_column: clinic, where: "\"Status\" IN ('A', 'B ') AND \"Known \"\"As\"\"\" NOT LIKE '_'"}
   - {table: Front Desk.Patient, child_of: Front Desk.Patient, via: [guarantor], where: "\"größe\" > 0.1"}

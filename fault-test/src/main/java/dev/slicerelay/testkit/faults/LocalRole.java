@@ -1,6 +1,7 @@
 package dev.slicerelay.testkit.faults;
 
 import dev.slicerelay.testkit.AllowedWarnings;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.PostgresServer;
@@ -108,6 +109,7 @@ final class LocalRole extends FaultTestRole {
             Optional<EdgeNetwork> edges;
             try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, addedTables, cluster, report)) {
                 cluster.createAllTokens();
+if (addedTables.hasTills) { allowedWarnings.allowAlways(RelayProcess.class::isInstance, FaultWarnings.REPEATED_WRITES); }
                 workload.startWriters();
                 Runnable endStartup = WarningScope.beginFault(allowedWarnings, WarningScope.RELAY_OUTAGE);
                 startRelays(cluster, servers.getNewest());

@@ -40,7 +40,7 @@ public final class Till implements AutoCloseable {
     private final Map<Long, OutboxRow> keptRows = new HashMap<>();
 
     private @Nullable Connection connection;
-    private boolean isLoaded;
+    private volatile boolean isLoaded;
     private long lastSale;
     private volatile long snapshotCount;
 
@@ -70,7 +70,8 @@ public final class Till implements AutoCloseable {
 
     /** Inserts one random write, unless the office has not loaded yet or its database is unavailable. */
     public void commitWrite() {
-        var _ = tryTransaction("BEGIN IMMEDIATE", open -> {
+        // A write lock on the empty file would keep the office from switching it to WAL mode.
+        var _ = isLoaded && tryTransaction("BEGIN IMMEDIATE", open -> {
             TillWrite write = new WriteGenerator(open, random, officeIds, officeId, record.allocateSerial())
                     .generateWrite(lastSale);
             List<String> lastIds =

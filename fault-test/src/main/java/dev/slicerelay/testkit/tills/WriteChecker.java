@@ -97,7 +97,7 @@ public final class WriteChecker {
             String outcome = rows.isEmpty()
                     ? "in no outbox"
                     : (rows.getFirst().state() + " " + rows.getFirst().getCause()).strip();
-            counts.merge(entry.write().kind() + ": " + outcome, 1L, Long::sum);
+            counts.merge(entry.write().kind() + ": " + outcome + (hasForeignEffect(entry.write()) ? " after a reassignment" : ""), 1L, Long::sum);
         }
         unexplained
                 .values()
@@ -107,6 +107,10 @@ public final class WriteChecker {
 
     private List<Effect> getEffects(long serial) {
         return effectsBySerial.getOrDefault(serial, List.of());
+    }
+
+    private boolean hasForeignEffect(TillWrite write) {
+        return getEffects(write.serial()).stream().anyMatch(effect -> effect.owner() != null && !effect.owner().equals(write.officeId()));
     }
 
     /** Whatever any outbox shows, a write is applied at most once, whole, in order and within its permissions. */
@@ -122,10 +126,7 @@ public final class WriteChecker {
         } else if (effects.stream().map(Effect::transactionId).distinct().count() > 1) {
             record.reportViolation(write + " was applied in several transactions: " + effects);
         }
-        if (write.needsSelection()
-                && effects.stream()
-                        .anyMatch(effect ->
-                                effect.owner() != null && !effect.owner().equals(write.officeId()))) {
+        if (write.needsSelection() && hasForeignEffect(write)) {
             record.reportViolation(write + " committed while its customer belonged to another office: " + effects);
         }
         long previous = entry.previousSerial();
