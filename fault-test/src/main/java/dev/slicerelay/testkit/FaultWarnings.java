@@ -31,7 +31,8 @@ public final class FaultWarnings {
             "rejected the session \\(OUTSIDE_SCOPE\\)|Cannot follow relay .* and so not the edge of office";
 
     /** Not a warning, but it quotes the server's error. Another writer of the same rows causes it. */
-    public static final String REPEATED_WRITES = " INFO WriteService - .*(lock timeout|deadlock detected|write_log_pkey)";
+    public static final String REPEATED_WRITES =
+            " INFO WriteService - .*(lock timeout|deadlock detected|write_log_pkey)";
 
     public static final String DAMAGED_RELAY_DISK =
             "The checkpoint in \\S+ is unusable|Cannot read log segment|fails its checksum";

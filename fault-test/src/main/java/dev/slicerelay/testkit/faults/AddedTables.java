@@ -41,7 +41,9 @@ final class AddedTables {
                         "SELECT indrelid::regclass::text, format_type(atttypid, atttypmod), quote_ident(attname) FROM pg_index JOIN pg_class ON oid = indrelid"
                                 + " JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0] WHERE indisprimary AND lower(relname) = lower(?)",
                         row -> new String[] {row.getString(1), row.getString(2), row.getString(3)},
-                        expandOffices(ResolvedRules.parseYaml(rulesText)).path("table").asText())
+                        expandOffices(ResolvedRules.parseYaml(rulesText))
+                                .path("table")
+                                .asText())
                 .getFirst();
         if (hasTills) {
             TillTables.createTables(connection, table[1]);
@@ -76,6 +78,8 @@ final class AddedTables {
     /** Returns the entry {@code offices} of {@code document}, which it first converts to the form of a mapping. */
     private static ObjectNode expandOffices(JsonNode document) {
         JsonNode offices = document.path("offices");
-        return offices.isObject() ? (ObjectNode) offices : ((ObjectNode) document).putObject("offices").set("table", offices);
+        return offices.isObject()
+                ? (ObjectNode) offices
+                : ((ObjectNode) document).putObject("offices").set("table", offices);
     }
 }

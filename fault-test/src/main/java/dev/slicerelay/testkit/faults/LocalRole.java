@@ -109,7 +109,9 @@ final class LocalRole extends FaultTestRole {
             Optional<EdgeNetwork> edges;
             try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, addedTables, cluster, report)) {
                 cluster.createAllTokens();
-if (addedTables.hasTills) { allowedWarnings.allowAlways(RelayProcess.class::isInstance, FaultWarnings.REPEATED_WRITES); }
+                if (addedTables.hasTills) {
+                    allowedWarnings.allowAlways(RelayProcess.class::isInstance, FaultWarnings.REPEATED_WRITES);
+                }
                 workload.startWriters();
                 Runnable endStartup = WarningScope.beginFault(allowedWarnings, WarningScope.RELAY_OUTAGE);
                 startRelays(cluster, servers.getNewest());

@@ -28,8 +28,9 @@ import java.util.stream.Collectors;
 /** The offices on this machine, each with an observer, and the checks at the end of a run. */
 final class ObservedOffices implements AutoCloseable {
     private static final Duration MAX_OBSERVATION_INTERVAL = Duration.ofMillis(400);
-    private static final String ARRIVAL_ORDER_QUERY = "SELECT count(*) FROM sqlite_schema t, pragma_index_list(t.name) i, pragma_index_xinfo(i.name) c"
-    + " WHERE t.type = 'table' AND t.name NOT LIKE '%slicerelay%' AND i.origin = 'pk' AND c.cid = -1";
+    private static final String ARRIVAL_ORDER_QUERY =
+            "SELECT count(*) FROM sqlite_schema t, pragma_index_list(t.name) i, pragma_index_xinfo(i.name) c"
+                    + " WHERE t.type = 'table' AND t.name NOT LIKE '%slicerelay%' AND i.origin = 'pk' AND c.cid = -1";
     private static final String CONVERGENCE_TIMEOUT = "60s";
 
     private final LocalCluster cluster;
@@ -161,7 +162,8 @@ final class ObservedOffices implements AutoCloseable {
     private void checkSqliteFile(OfficeProcess office) {
         report.addCount("page merges", countLogLines(office, " as a page merge "));
         report.addCount("page merges through the WAL", countLogLines(office, "A page merge writes through the WAL"));
-        report.addCount("tables in arrival order at the end", office.getDatabase().queryLong(ARRIVAL_ORDER_QUERY));
+        report.addCount(
+                "tables in arrival order at the end", office.getDatabase().queryLong(ARRIVAL_ORDER_QUERY));
         List<String> problems = office.getDatabase().queryRows("PRAGMA integrity_check(8)");
         if (!problems.equals(List.of("ok"))) {
             report.addCount("office states in violation", 1);

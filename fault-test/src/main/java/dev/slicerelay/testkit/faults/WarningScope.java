@@ -21,9 +21,7 @@ record WarningScope(Predicate<NodeProcess> nodes, String regex) {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
     static WarningScope forRelayConnection(Predicate<NodeProcess> nodes) {
-        return new WarningScope(
-                nodes,
-                FaultWarnings.RELAY_NOT_READY + "|" + FaultWarnings.LOST_RELAY);
+        return new WarningScope(nodes, FaultWarnings.RELAY_NOT_READY + "|" + FaultWarnings.LOST_RELAY);
     }
 
     static WarningScope forDatabaseConnection(Predicate<NodeProcess> nodes) {

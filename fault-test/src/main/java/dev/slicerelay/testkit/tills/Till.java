@@ -71,27 +71,28 @@ public final class Till implements AutoCloseable {
     /** Inserts one random write, unless the office has not loaded yet or its database is unavailable. */
     public void commitWrite() {
         // A write lock on the empty file would keep the office from switching it to WAL mode.
-        var _ = isLoaded && tryTransaction("BEGIN IMMEDIATE", open -> {
-            TillWrite write = new WriteGenerator(open, random, officeIds, officeId, record.allocateSerial())
-                    .generateWrite(lastSale);
-            List<String> lastIds =
-                    Queries.queryStrings(open, "SELECT write_id FROM slicerelay_outbox ORDER BY sequence DESC LIMIT 1");
-            record.addWrite(name, write, lastIds.isEmpty() ? 0 : TillWrite.parseSerial(lastIds.getFirst()));
-            Queries.execute(
-                    open,
-                    "INSERT INTO slicerelay_outbox (write_id, operations) VALUES ('" + write.getId() + "', "
-                            + Queries.quoteLiteral(write.operations()) + ")");
-            if (random.nextDouble() < ROLLBACK_PROBABILITY) {
-                Queries.execute(open, "ROLLBACK");
-                record.addRollback(name, write.serial());
-                return;
-            }
-            Queries.execute(open, "COMMIT");
-            keptRows.put(write.serial(), new OutboxRow("pending", "", ""));
-            if (write.counterNumber() == TillWrite.MARKED_COUNTER) {
-                lastSale = write.serial();
-            }
-        });
+        var _ = isLoaded
+                && tryTransaction("BEGIN IMMEDIATE", open -> {
+                    TillWrite write = new WriteGenerator(open, random, officeIds, officeId, record.allocateSerial())
+                            .generateWrite(lastSale);
+                    List<String> lastIds = Queries.queryStrings(
+                            open, "SELECT write_id FROM slicerelay_outbox ORDER BY sequence DESC LIMIT 1");
+                    record.addWrite(name, write, lastIds.isEmpty() ? 0 : TillWrite.parseSerial(lastIds.getFirst()));
+                    Queries.execute(
+                            open,
+                            "INSERT INTO slicerelay_outbox (write_id, operations) VALUES ('" + write.getId() + "', "
+                                    + Queries.quoteLiteral(write.operations()) + ")");
+                    if (random.nextDouble() < ROLLBACK_PROBABILITY) {
+                        Queries.execute(open, "ROLLBACK");
+                        record.addRollback(name, write.serial());
+                        return;
+                    }
+                    Queries.execute(open, "COMMIT");
+                    keptRows.put(write.serial(), new OutboxRow("pending", "", ""));
+                    if (write.counterNumber() == TillWrite.MARKED_COUNTER) {
+                        lastSale = write.serial();
+                    }
+                });
     }
 
     /** Checks one snapshot, and returns whether it could be read. */

@@ -97,7 +97,11 @@ public final class WriteChecker {
             String outcome = rows.isEmpty()
                     ? "in no outbox"
                     : (rows.getFirst().state() + " " + rows.getFirst().getCause()).strip();
-            counts.merge(entry.write().kind() + ": " + outcome + (hasForeignEffect(entry.write()) ? " after a reassignment" : ""), 1L, Long::sum);
+            counts.merge(
+                    entry.write().kind() + ": " + outcome
+                            + (hasForeignEffect(entry.write()) ? " after a reassignment" : ""),
+                    1L,
+                    Long::sum);
         }
         unexplained
                 .values()
@@ -110,7 +114,8 @@ public final class WriteChecker {
     }
 
     private boolean hasForeignEffect(TillWrite write) {
-        return getEffects(write.serial()).stream().anyMatch(effect -> effect.owner() != null && !effect.owner().equals(write.officeId()));
+        return getEffects(write.serial()).stream()
+                .anyMatch(effect -> effect.owner() != null && !effect.owner().equals(write.officeId()));
     }
 
     /** Whatever any outbox shows, a write is applied at most once, whole, in order and within its permissions. */

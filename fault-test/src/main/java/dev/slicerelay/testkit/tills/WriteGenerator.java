@@ -141,7 +141,8 @@ final class WriteGenerator {
             default -> operations.add(Map.of("delete", "fault_test_till_order", "key", Map.of("id", -1 - ownIndex)));
         }
         // expectation_failed would reveal something about another office's row.
-        return createInvalidWrite("forbidden", "not_permitted", "not_selected", "forbidden_reference", "unproven_reference");
+        return createInvalidWrite(
+                "forbidden", "not_permitted", "not_selected", "forbidden_reference", "unproven_reference");
     }
 
     private TillWrite generateMalformedWrite() {

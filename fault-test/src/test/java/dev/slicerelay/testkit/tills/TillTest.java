@@ -47,7 +47,10 @@ class TillTest {
         WriteRecord record = new WriteRecord(directory.resolve("writes.log"), violations::add);
         for (long serial = 1; serial <= 2; serial++) {
             record.addWrite(
-                    "till", new TillWrite(serial, "north", "sale", "[]", List.of(), Set.of(), TillWrite.MARKED_COUNTER, false, 0), serial - 1);
+                    "till",
+                    new TillWrite(
+                            serial, "north", "sale", "[]", List.of(), Set.of(), TillWrite.MARKED_COUNTER, false, 0),
+                    serial - 1);
         }
         Database office = Database.ofSqliteFile(directory.resolve("office.db"));
         office.execute(VALID_OFFICE);

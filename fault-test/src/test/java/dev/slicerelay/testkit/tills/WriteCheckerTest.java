@@ -39,7 +39,9 @@ class WriteCheckerTest {
     private void addWrite(List<String> expectedEffects, Set<String> causes, int counterNumber, long inputSerial) {
         long serial = record.allocateSerial();
         record.addWrite(
-                "till", new TillWrite(serial, "north", "test", "[]", expectedEffects, causes, counterNumber, true, inputSerial), serial - 1);
+                "till",
+                new TillWrite(serial, "north", "test", "[]", expectedEffects, causes, counterNumber, true, inputSerial),
+                serial - 1);
     }
 
     private List<String> findViolations() {

@@ -3,10 +3,13 @@ package dev.slicerelay.office.apply.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.jdbc.OfficeTestBase;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
+import dev.slicerelay.testkit.Polling;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,27 @@ class OutdatedValueTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT id FROM item WHERE id = 1 AND " + condition))
                 .containsExactly("1");
         assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void warnsOfARetainedTextThatBecameNullUntilItsRowLeaves() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "each SQLite value has its own type");
+        migrateTable("item: id integer; size text", "item|1|1.50", "item|2|free");
+        addNote();
+
+        migrateTable("item: id integer; size money", "item|1|$1.50");
+        office.restartOffice();
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE size IS NULL")).containsExactly("2");
+        assertThat(office.getDatabase().getReport().warnings())
+                .map(Warning::kind)
+                .containsExactly(Warning.Kind.VALUE_NOT_CONVERTED);
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        Polling.waitUntil(
+                "the warning has ended",
+                Duration.ofMinutes(2),
+                () -> office.getDatabase().getReport().warnings().isEmpty());
     }
 
     @Test
