@@ -2,8 +2,8 @@ package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.ByteWriter;
 import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.Signature;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -84,10 +84,10 @@ public sealed interface AccessMessage extends Message.Group {
         public static final String DETAIL =
                 "the token is unknown, revoked or for another office; create a new one with 'slicerelay token create'";
 
-        boolean isValid(TokenClaim claim, X509Certificate pinned) {
+        boolean isValid(TokenClaim claim, PublicKey pinnedKey) {
             try {
                 Signature verifier = Signature.getInstance(SIGNATURE_ALGORITHM);
-                verifier.initVerify(pinned.getPublicKey());
+                verifier.initVerify(pinnedKey);
                 verifier.update(claim.encodeRefusal());
                 return verifier.verify(signature);
             } catch (GeneralSecurityException _) {

@@ -77,7 +77,7 @@ public final class ProofExchange {
                                 () -> new MalformedDataException("the replacement token is not from a central relay")));
             case AccessMessage.TokenRefusal refusal
             when claim != null ->
-                refusal.isValid(claim, server.pinned())
+                refusal.isValid(claim, server.pinnedKey())
                         ? new Message.Rejection(
                                 Message.Rejection.Reason.UNAUTHORIZED, AccessMessage.TokenRefusal.DETAIL)
                         : new Message.Rejection(

@@ -216,7 +216,9 @@ public final class OfficeWaiter {
         }
         if (relays.stream().anyMatch(PublishedState.RelayRow::up)
                 && relays.stream()
-                        .noneMatch(relay -> relay.up() && relay.report().state().ready())) {
+                        .noneMatch(relay -> relay.up()
+                                && relay.report().edge() == null
+                                && relay.report().state().ready())) {
             connectionStartNanos = System.nanoTime();
             rebuildObserved = true;
         }

@@ -153,7 +153,7 @@ final class CallChannel {
         return new IllegalStateException("the connection between the edge and its parent has ended");
     }
 
-    private static String describeFailure(Throwable failure) {
+    static String describeFailure(Throwable failure) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         return requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());

@@ -186,8 +186,12 @@ public final class EdgeControl implements AutoCloseable {
                     access.applyUpdate(update);
                     current.accessRefresher().run();
                     var _ = access.renewCertificates(update, connector.getToken())
-                            .exceptionally(_ -> {
-                                link.close();
+                            .exceptionally(failure -> {
+                                link.execute(() -> {
+                                    throw new IllegalStateException(
+                                            "no central relay has signed the edge's certificate: "
+                                                    + CallChannel.describeFailure(failure));
+                                });
                                 return null;
                             });
                     if (feed == null && update.isComplete()) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.system.ClusterFixture;
+import dev.slicerelay.system.RegionSchema;
 import dev.slicerelay.system.ShopSchema;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.EdgeProcess;
 import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -27,6 +29,25 @@ class BranchNetworkTest {
     final ClusterFixture fixture = new ClusterFixture();
 
     private final LocalCluster cluster = fixture.getCluster();
+
+    @Test
+    void edgeReachesItsRelayThroughAProxy() throws IOException {
+        RegionSchema.install(fixture);
+        Map<String, Integer> ports =
+                Map.of(RELAY_NAMES.getFirst(), cluster.startRelay().getPort());
+        try (ConnectProxy proxy = new ConnectProxy("edge:s3cret", ports)) {
+            EdgeProcess edge =
+                    cluster.startRegionEdge(RegionSchema.NORTH, RELAY_NAMES, "--proxy", proxy.formatUrl("edge:s3cret"));
+            OfficeProcess office = cluster.startOffice(
+                    "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(edge.getAddress()));
+            fixture.awaitExactSlices();
+            assertThat(edge.readLog())
+                    .contains("connected to relay " + RELAY_NAMES.getFirst())
+                    .doesNotContain("s3cret");
+            office.stop();
+            edge.stop();
+        }
+    }
 
     @Test
     void loadsAtTheLimitedRateAndFailsOverThroughAProxy() throws IOException {
