@@ -3,6 +3,7 @@ package dev.slicerelay.cli;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.capture.Installation;
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.DeviceId;
@@ -20,10 +21,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -202,13 +205,18 @@ final class TokenCommand {
 
         private List<PrintedToken> writeTokens(List<Token> tokens, Path directory) throws IOException {
             List<PrintedToken> written = new ArrayList<>();
+            Map<Path, byte[]> contents = new LinkedHashMap<>();
+            for (Token token : tokens) {
+                Path file = resolveTokenFile(directory, token.officeId(), formatFileSuffix(token));
+                contents.put(file, token.encodeFile());
+                written.add(describeToken(token, file));
+            }
+            AtomicInteger writtenCount = new AtomicInteger();
             try (Progress progress = startProgress("Writing tokens")) {
-                for (Token token : tokens) {
-                    Path file = resolveTokenFile(directory, token.officeId(), formatFileSuffix(token));
-                    token.writeFile(file);
-                    written.add(describeToken(token, file));
-                    progress.setActivity("Wrote " + written.size() + " of " + tokens.size() + " tokens");
-                }
+                FileOperations.replacePrivateFiles(
+                        contents,
+                        () -> progress.setActivity(
+                                "Wrote " + writtenCount.incrementAndGet() + " of " + tokens.size() + " tokens"));
             }
             return written;
         }

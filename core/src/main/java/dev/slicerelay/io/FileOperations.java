@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -13,12 +14,21 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** The file operations that relays and offices share. */
 public final class FileOperations {
+    private static final int MAX_CONCURRENT_SYNC_COUNT = 64;
+
     private static volatile Consumer<Path> syncListener = _ -> {};
 
     private FileOperations() {}
@@ -81,6 +91,37 @@ public final class FileOperations {
 
     /** Creates or replaces {@code file} atomically and durably. On POSIX systems only its owner can read it. */
     public static void replacePrivateFile(Path file, byte[] content) throws IOException {
+        syncFile(renamePrivateFile(file, content));
+    }
+
+    /**
+     * As {@link #replacePrivateFile} for each entry of {@code contents}, but faster: concurrent syncs share the file system's commits, and
+     * each directory is synced once. {@code progressListener} runs after each file.
+     */
+    public static void replacePrivateFiles(Map<Path, byte[]> contents, Runnable progressListener) throws IOException {
+        Set<Path> directories = new HashSet<>();
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(Math.clamp(contents.size(), 1, MAX_CONCURRENT_SYNC_COUNT))) {
+            List<Future<Path>> results = contents.entrySet().stream()
+                    .map(entry -> executor.submit(() -> renamePrivateFile(entry.getKey(), entry.getValue())))
+                    .toList();
+            for (Future<Path> result : results) {
+                directories.add(result.get());
+                progressListener.run();
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while writing " + contents.size() + " files");
+        }
+        for (Path directory : directories) {
+            syncFile(directory);
+        }
+    }
+
+    /** Writes a temporary file durably and renames it to {@code file}. Returns the directory, which has yet to be synced. */
+    private static Path renamePrivateFile(Path file, byte[] content) throws IOException {
         Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
         Path directory = requireNonNull(target.getParent());
         Path temporary = Files.createTempFile(directory, ".slicerelay", ".tmp");
@@ -90,7 +131,7 @@ public final class FileOperations {
         } finally {
             Files.deleteIfExists(temporary);
         }
-        syncFile(directory);
+        return directory;
     }
 
     /** Returns the CRC-32C of the first {@code length} bytes of {@code data}. */

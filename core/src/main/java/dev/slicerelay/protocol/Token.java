@@ -115,7 +115,12 @@ public record Token(Kind kind, String officeId, long installationId, String secr
 
     /** Creates or replaces {@code file} atomically and durably. On POSIX systems only its owner can read it. */
     public void writeFile(Path file) throws IOException {
-        FileOperations.replacePrivateFile(file, (formatLine() + "\n").getBytes(UTF_8));
+        FileOperations.replacePrivateFile(file, encodeFile());
+    }
+
+    /** Returns the content of a token file. */
+    public byte[] encodeFile() {
+        return (formatLine() + "\n").getBytes(UTF_8);
     }
 
     public byte[] getSecretBytes() {

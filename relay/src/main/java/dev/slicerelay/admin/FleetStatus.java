@@ -10,6 +10,8 @@ import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.DeviceId;
+import dev.slicerelay.security.CredentialWarnings;
+import dev.slicerelay.security.TokenSummary;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.writes.RejectedWrites;
 import java.sql.Connection;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,11 @@ public record FleetStatus(
     public record OldestTransaction(int pid, long ageMillis) {}
 
     public static FleetStatus read(Source source) throws SQLException {
+        return read(source, new AtomicReference<>(TokenSummary.NONE));
+    }
+
+    /** As {@link #read(Source)}, for a caller that repeats it. {@code tokenCache} spares it the tokens while they are unchanged. */
+    public static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache) throws SQLException {
         SourceStatus status = SourceStatus.read(source);
         List<PublishedState.RelayRow> relayRows;
         List<PublishedState.OfficeRow> officeRows;
@@ -69,7 +77,8 @@ public record FleetStatus(
         Map<DeviceId, Long> rejectedCounts;
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
-            officeRows = PublishedState.readOffices(connection);
+            TokenSummary tokens = refreshTokens(connection, tokenCache);
+            officeRows = PublishedState.readOffices(connection, tokens);
             officeCounts = officeRows.stream()
                     .filter(PublishedState.OfficeRow::connected)
                     .collect(Collectors.groupingBy(office -> requireNonNull(office.relay()), Collectors.counting()));
@@ -78,8 +87,9 @@ public record FleetStatus(
             pendingDefinition = PendingDefinition.findLatest(connection).orElse(null);
             effectivePolicy =
                     pendingDefinition == null ? policy : PendingDefinition.readLatestHorizonPolicy(connection);
-            warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
             rejectedCounts = RejectedWrites.countByDevice(connection);
+            warnings = new ArrayList<>(CredentialWarnings.listWarnings(tokens));
+            warnings.addAll(SourceWarnings.readWarnings(connection));
         }
         RejectedWrites.createWarning(rejectedCounts).ifPresent(warnings::add);
         warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
@@ -125,28 +135,37 @@ public record FleetStatus(
 
     /** As {@link #read}, but first lets the offices that have just disconnected finish moving to another relay, or return after an outage. */
     public static FleetStatus readAfterHandovers(Source source) throws SQLException, InterruptedException {
-        awaitInterruptedOffices(source);
+        AtomicReference<TokenSummary> tokenCache = new AtomicReference<>(TokenSummary.NONE);
+        awaitInterruptedOffices(source, tokenCache);
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(OfficeStatus.HANDOVER_TIMEOUT_MILLIS);
-        FleetStatus fleet = read(source);
+        FleetStatus fleet = read(source, tokenCache);
         while (fleet.offices().stream().anyMatch(OfficeStatus::mayBeInHandover)
                 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(HANDOVER_POLL_INTERVAL);
-            fleet = read(source);
+            fleet = read(source, tokenCache);
         }
         return fleet;
     }
 
-    private static void awaitInterruptedOffices(Source source) throws SQLException, InterruptedException {
+    private static void awaitInterruptedOffices(Source source, AtomicReference<TokenSummary> tokenCache)
+            throws SQLException, InterruptedException {
         Installation.requireInstalled(source);
         long startNanos = System.nanoTime();
         try (Connection connection = source.getConnection()) {
             while (System.nanoTime() - startNanos < OfficeWaiter.CONNECTION_TIMEOUT.toNanos()
                     && PublishedState.hasRecentRecovery(PublishedState.readRelays(connection))
-                    && PublishedState.readOffices(connection).stream()
+                    && PublishedState.readOffices(connection, refreshTokens(connection, tokenCache)).stream()
                             .anyMatch(office -> office.hasToken() && office.interrupted() && !office.isRunning())) {
                 Thread.sleep(HANDOVER_POLL_INTERVAL);
             }
         }
+    }
+
+    private static TokenSummary refreshTokens(Connection connection, AtomicReference<TokenSummary> tokenCache)
+            throws SQLException {
+        TokenSummary tokens = requireNonNull(tokenCache.get()).refresh(connection);
+        tokenCache.set(tokens);
+        return tokens;
     }
 
     public List<Warning> listWarnings(Warning.Kind kind) {

@@ -3,6 +3,7 @@ package dev.slicerelay.admin;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.TableIds;
 import dev.slicerelay.protocol.DeviceId;
+import dev.slicerelay.security.TokenSummary;
 import dev.slicerelay.source.Source;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -115,14 +117,14 @@ public final class OfficeExceptions {
     public static Map<String, ReportedList> readReportedLists(Source source, @Nullable String key) throws SQLException {
         Map<String, ReportedList> lists = new LinkedHashMap<>();
         try (Connection connection = source.getConnection()) {
-            for (PublishedState.OfficeRow office : PublishedState.readOffices(connection)) {
-                if (key == null || key.equals(office.id())) {
-                    lists.put(
-                            office.id(),
-                            new ReportedList(
-                                    office.report().countExceptions(),
-                                    office.report().listedCount() == ExceptionQueue.StoredList.OUTDATED_COUNT));
-                }
+            for (PublishedState.OfficeRow office : key == null
+                    ? PublishedState.readOffices(connection, TokenSummary.NONE)
+                    : PublishedState.readSessions(connection, Set.of(key))) {
+                lists.put(
+                        office.id(),
+                        new ReportedList(
+                                office.report().countExceptions(),
+                                office.report().listedCount() == ExceptionQueue.StoredList.OUTDATED_COUNT));
             }
         }
         return lists;

@@ -33,12 +33,7 @@ public final class OfficeIds {
         }
         Set<String> knownIds;
         try (Connection connection = source.getConnection()) {
-            knownIds = Set.copyOf(Sql.queryRows(
-                    connection,
-                    ControlLog.open(connection)
-                            .expandQuery(
-                                    "SELECT office_id FROM {entries} entry WHERE kind = 'token' AND office_id IS NOT NULL UNION SELECT office_id FROM slicerelay.office_state"),
-                    row -> DeviceId.parseKey(row.getString(1)).officeId()));
+            knownIds = listKnownDevices(connection, officeIds, true).keySet();
         }
         if (knownIds.containsAll(officeIds)) {
             return officeIds;
@@ -64,17 +59,12 @@ public final class OfficeIds {
             throw new ConfigurationException("--device needs --office, because each office names its own devices");
         }
         List<String> resolvedIds = resolveIds(source, officeIds);
+        if (resolvedIds.isEmpty()) {
+            return List.of();
+        }
         Map<String, List<KnownDevice>> known;
         try (Connection connection = source.getConnection()) {
-            known = Sql.queryRows(
-                            connection,
-                            ControlLog.open(connection)
-                                    .expandQuery(Sql.getResource(OfficeIds.class, "list-devices.sql")),
-                            row -> new KnownDevice(DeviceId.parseKey(row.getString(1)), row.getBoolean(2)),
-                            resolvedIds.toArray(String[]::new),
-                            resolvedIds.toArray(String[]::new))
-                    .stream()
-                    .collect(Collectors.groupingBy(found -> found.id.officeId()));
+            known = listKnownDevices(connection, resolvedIds, false);
         }
         return resolvedIds.stream()
                 .distinct()
@@ -83,6 +73,21 @@ public final class OfficeIds {
     }
 
     private record KnownDevice(DeviceId id, boolean hasToken) {}
+
+    /** If {@code includesEdges}, the token of an office's edge counts as that of its device without a name. */
+    private static Map<String, List<KnownDevice>> listKnownDevices(
+            Connection connection, List<String> officeIds, boolean includesEdges) throws SQLException {
+        String[] ids = officeIds.toArray(String[]::new);
+        return Sql.queryRows(
+                        connection,
+                        ControlLog.open(connection).expandQuery(Sql.getResource(OfficeIds.class, "list-devices.sql")),
+                        row -> new KnownDevice(DeviceId.parseKey(row.getString(1)), row.getBoolean(2)),
+                        includesEdges,
+                        ids,
+                        ids)
+                .stream()
+                .collect(Collectors.groupingBy(found -> found.id.officeId()));
+    }
 
     private static List<DeviceId> selectDevices(String officeId, List<KnownDevice> known, @Nullable String device) {
         if (device != null) {

@@ -8,6 +8,7 @@ import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.DeviceId;
+import dev.slicerelay.security.TokenSummary;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -47,6 +48,7 @@ public final class OfficeWaiter {
     /** The exception lists of each office that were stored since it applied the target. */
     private final Map<String, Set<Integer>> observedListIds = new HashMap<>();
 
+    private TokenSummary tokens;
     private Position target;
     private boolean isTargetFinal;
 
@@ -96,6 +98,11 @@ public final class OfficeWaiter {
         this.target = target;
         allConnected = officeIds.isEmpty();
         awaitedIds = new LinkedHashSet<>(officeIds);
+        tokens = allConnected
+                ? TokenSummary.NONE
+                : TokenSummary.forOffices(officeIds.stream()
+                        .map(key -> DeviceId.parseKey(key).officeId())
+                        .toList());
     }
 
     /**
@@ -153,7 +160,7 @@ public final class OfficeWaiter {
         while (System.nanoTime() - startNanos < timeout.toNanos()) {
             List<PublishedState.OfficeRow> offices;
             try (Connection connection = source.getConnection()) {
-                offices = PublishedState.readOffices(connection, Set.of(officeId));
+                offices = PublishedState.readSessions(connection, Set.of(officeId));
             }
             if (offices.isEmpty()
                     || !offices.getFirst().connected()
@@ -210,7 +217,10 @@ public final class OfficeWaiter {
         List<PublishedState.RelayRow> relays;
         DeliveryPolicy policy;
         try (Connection connection = source.getConnection()) {
-            offices = PublishedState.readOffices(connection);
+            tokens = tokens.refresh(connection);
+            offices = allConnected
+                    ? PublishedState.readOffices(connection, tokens)
+                    : PublishedState.readOffices(connection, tokens, awaitedIds);
             relays = PublishedState.readRelays(connection);
             policy = PauseStore.readPolicy(connection);
         }

@@ -1,21 +1,29 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.protocol.DeviceId;
+import dev.slicerelay.security.TokenSummary;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what relays have published. Of the rows for one office, an open session wins, and then the latest session. */
 final class PublishedState {
     private static final String READ_RELAYS = loadQuery("read-relays.sql");
-    private static final String READ_OFFICES = loadQuery("read-offices.sql");
-
     private static final String READ_SESSIONS = loadQuery("read-sessions.sql");
+
+    /** Numbers sort by value. */
+    private static final Comparator<String> KEY_ORDER = Comparator.<String>comparingInt(
+                    key -> DeviceId.parseKey(key).officeId().length())
+            .thenComparing(Comparator.naturalOrder());
 
     private PublishedState() {}
 
@@ -78,19 +86,18 @@ final class PublishedState {
                         row.getBoolean("stopped")));
     }
 
-    static List<OfficeRow> readOffices(Connection connection) throws SQLException {
-        return Sql.queryRows(
-                connection,
-                ControlLog.open(connection).expandQuery(READ_OFFICES),
-                PublishedState::mapOffice,
-                null,
-                null);
+    /** Returns each device that has a session or one of {@code tokens}. */
+    static List<OfficeRow> readOffices(Connection connection, TokenSummary tokens) throws SQLException {
+        return addTokens(Sql.queryRows(connection, READ_SESSIONS, PublishedState::mapOffice), tokens, tokens.getKeys());
     }
 
-    static List<OfficeRow> readOffices(Connection connection, Set<String> officeIds) throws SQLException {
-        String[] ids = officeIds.toArray(String[]::new);
-        return Sql.queryRows(
-                connection, ControlLog.open(connection).expandQuery(READ_OFFICES), PublishedState::mapOffice, ids, ids);
+    /** As {@link #readOffices(Connection, TokenSummary)}, for the devices with {@code keys}. */
+    static List<OfficeRow> readOffices(Connection connection, TokenSummary tokens, Set<String> keys)
+            throws SQLException {
+        return addTokens(
+                readSessions(connection, keys),
+                tokens,
+                keys.stream().filter(tokens.getKeys()::contains).toList());
     }
 
     /** Returns the latest session of each of {@code keys} that has had one. It reads no token, so the rows claim to have none. */
@@ -98,22 +105,59 @@ final class PublishedState {
         return keys.isEmpty()
                 ? List.of()
                 : Sql.queryRows(
-                        connection, READ_SESSIONS, PublishedState::mapOffice, (Object) keys.toArray(String[]::new));
+                        connection,
+                        READ_SESSIONS + " WHERE office_id = ANY (?::text[])",
+                        PublishedState::mapOffice,
+                        (Object) keys.toArray(String[]::new));
+    }
+
+    private static List<OfficeRow> addTokens(
+            List<OfficeRow> sessions, TokenSummary tokens, Collection<String> keysWithToken) {
+        Map<String, OfficeRow> rows = new TreeMap<>(KEY_ORDER);
+        sessions.forEach(row -> rows.put(row.id, row));
+        for (String key : keysWithToken) {
+            rows.compute(
+                    key,
+                    (_, row) -> row == null
+                            ? new OfficeRow(
+                                    key,
+                                    null,
+                                    SessionReport.NONE,
+                                    false,
+                                    false,
+                                    true,
+                                    tokens.isSuspended(key),
+                                    false,
+                                    0,
+                                    0,
+                                    0)
+                            : new OfficeRow(
+                                    key,
+                                    row.relay,
+                                    row.report,
+                                    row.connected,
+                                    row.interrupted,
+                                    true,
+                                    tokens.isSuspended(key),
+                                    row.duplicated,
+                                    row.connectedMicros,
+                                    row.ageMillis,
+                                    row.lagAgeMillis));
+        }
+        return List.copyOf(rows.values());
     }
 
     private static OfficeRow mapOffice(ResultSet row) throws SQLException {
-        String json = row.getString("report");
-        SessionReport report = json == null ? SessionReport.NONE : Json.parseValue(json, SessionReport.class);
+        SessionReport report = Json.parseValue(row.getString("report"), SessionReport.class);
         return new OfficeRow(
                 row.getString("office_id"),
                 row.getString("relay"),
                 report,
                 row.getBoolean("connected"),
                 row.getBoolean("interrupted"),
-                row.getBoolean("has_token"),
-                row.getBoolean("is_suspended"),
-                row.getLong("established_count") > 1
-                        || (json != null && report.processes().hasRecentConflict(row.getLong("now_micros"))),
+                false,
+                false,
+                row.getLong("established_count") > 1 || report.processes().hasRecentConflict(row.getLong("now_micros")),
                 row.getLong("connected_micros"),
                 row.getLong("age_millis"),
                 row.getLong(report.upToDate() ? "untracked_millis" : "report_age_millis"));

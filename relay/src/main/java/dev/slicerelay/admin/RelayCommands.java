@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -81,7 +80,7 @@ public final class RelayCommands {
                 key, edge -> new CommandRequest.Verify(key, repair, edge), RelayOperations.Verification.class);
     }
 
-    /** See {@link SessionHost#findLostRows}. It asks every running relay, and the edges like the office's last, since a refused office connects to any of them. */
+    /** See {@link SessionHost#findLostRows}. It asks every running relay and edge that may serve the office, since a refused office connects to any of them. */
     public List<RelayOperations.Difference> findLostRows(String key) throws IOException {
         List<Callable<List<RelayOperations.Difference>>> requests = new ArrayList<>();
         for (Route route : listPossibleRoutes(key)) {
@@ -135,15 +134,14 @@ public final class RelayCommands {
 
     private List<Route> listPossibleRoutes(String key) {
         Set<RelayStatus.State> running = Set.of(RelayStatus.State.READY, RelayStatus.State.NOT_READY);
-        Optional<String> lastScope =
-                fleet.findOffice(key).flatMap(fleet::findEdge).map(EdgeStatus::describeScope);
+        String officeId = DeviceId.parseKey(key).officeId();
         return Stream.concat(
                         fleet.relays().stream()
                                 .filter(relay -> running.contains(relay.state()))
                                 .map(relay -> new Route(relay.address(), null)),
                         fleet.edges().stream()
                                 .filter(edge -> running.contains(edge.state())
-                                        && lastScope.equals(Optional.of(edge.describeScope())))
+                                        && (edge.region() != null || officeId.equals(edge.office())))
                                 .map(Route::toEdge))
                 .toList();
     }

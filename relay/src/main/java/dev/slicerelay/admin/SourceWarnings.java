@@ -5,7 +5,6 @@ import dev.slicerelay.capture.JournalRotation;
 import dev.slicerelay.capture.Publications;
 import dev.slicerelay.capture.TablesAwaitingInit;
 import dev.slicerelay.model.Warning;
-import dev.slicerelay.security.CredentialWarnings;
 import dev.slicerelay.source.SynchronousStandbys;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,7 +14,6 @@ import java.util.List;
 /** The warnings that follow from the source alone. Each console reads them every two seconds, so readers must be cheap. */
 final class SourceWarnings {
     private static final List<WarningReader> READERS = List.of(
-            CredentialWarnings::readWarnings,
             TablesAwaitingInit::readWarnings,
             SynchronousStandbys::readWarnings,
             Publications::readWarnings,

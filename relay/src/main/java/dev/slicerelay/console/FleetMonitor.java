@@ -3,6 +3,7 @@ package dev.slicerelay.console;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayStatus;
+import dev.slicerelay.security.TokenSummary;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,7 @@ final class FleetMonitor implements AutoCloseable {
     private static final int MAX_SAMPLE_COUNT = 450;
 
     private final Source source;
+    private final AtomicReference<TokenSummary> tokenCache = new AtomicReference<>(TokenSummary.NONE);
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("fleet-monitor").daemon().factory());
 
@@ -84,7 +87,7 @@ final class FleetMonitor implements AutoCloseable {
 
     private void readFleet() {
         try {
-            recordFleet(FleetStatus.read(source));
+            recordFleet(FleetStatus.read(source, tokenCache));
         } catch (SQLException | RuntimeException e) {
             // The change feed logs an unusable source, and findFleet reports it to the console and the metrics.
             LOG.debug("Cannot read the fleet's status", e);

@@ -27,6 +27,7 @@ final class Metrics {
         statistics.registerMetrics(registry);
         registerRelayMetrics(operations);
         registerSourceMetrics();
+        registerEdgeMetrics();
         registerOfficeMetrics();
     }
 
@@ -102,6 +103,22 @@ final class Metrics {
                     FleetStatus.OldestTransaction oldest = fleet.source().oldestTransaction();
                     gauge.call(oldest == null ? 0 : oldest.ageMillis() / 1000.0);
                 });
+    }
+
+    private void registerEdgeMetrics() {
+        addFleetGauge(
+                "edge_state",
+                "1 for the edge's current state",
+                (fleet, gauge) -> fleet.edges()
+                        .forEach(edge ->
+                                gauge.call(1, edge.name(), edge.state().name().toLowerCase(Locale.ROOT))),
+                "edge",
+                "state");
+        addFleetGauge(
+                "edge_lag_seconds",
+                "Age of the oldest horizon that the edge lacks, or 0 while it is down",
+                (fleet, gauge) -> fleet.edges().forEach(edge -> gauge.call(edge.lagMillis() / 1000.0, edge.name())),
+                "edge");
     }
 
     private void registerOfficeMetrics() {

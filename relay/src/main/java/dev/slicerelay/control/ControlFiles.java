@@ -8,6 +8,8 @@ import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.MalformedDataException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -64,11 +66,15 @@ final class ControlFiles {
                 .toList();
     }
 
-    /** Returns the intact entries, of which several may have one key. The next save rewrites all files. */
+    /** Returns the intact entries, of which several may have one key. The next save rewrites all files, unless they are equal and intact. */
     List<ControlEntry> readEntries() {
         Map<Long, ControlEntry> entries = new LinkedHashMap<>();
         if (files.stream().noneMatch(Files::exists)) {
             return List.of();
+        }
+        if (hasEqualFiles() && readFile(files.getFirst(), entries).isEmpty()) {
+            needsRewrite = false;
+            return List.copyOf(entries.values());
         }
         List<Damage> commonDamages = List.of(new Damage(0, Long.MAX_VALUE));
         boolean isDamaged = false;
@@ -90,8 +96,23 @@ final class ControlFiles {
         return List.copyOf(entries.values());
     }
 
+    /** Returns whether the files have the same bytes, and end with a whole line, so that another can follow. */
+    private boolean hasEqualFiles() {
+        try (FileChannel first = FileChannel.open(files.getFirst())) {
+            ByteBuffer lastByte = ByteBuffer.allocate(1);
+            return first.read(lastByte, Math.max(0, first.size() - 1)) == 1
+                    && lastByte.get(0) == '\n'
+                    && Files.mismatch(files.get(0), files.get(1)) < 0
+                    && Files.mismatch(files.get(0), files.get(2)) < 0;
+        } catch (IOException e) {
+            LOG.debug("Cannot compare {}", files, e);
+            return false;
+        }
+    }
+
     /** Adds the intact entries of {@code file} by checksum, and returns its damaged ranges. */
-    private static List<Damage> readFile(Path file, Map<Long, ControlEntry> entries) {
+    private List<Damage> readFile(Path file, Map<Long, ControlEntry> entries) {
+        lineCount = 0;
         List<Damage> damages = new ArrayList<>();
         long offset = 0;
         // One character for each byte, so that offsets agree between the files.
@@ -107,6 +128,7 @@ final class ControlFiles {
                     damages.add(new Damage(isAdjacent ? damages.removeLast().start : offset, end));
                 }
                 offset = end;
+                lineCount++;
             }
         } catch (IOException | MalformedDataException e) {
             LOG.debug("Cannot read {}", file, e);
@@ -115,22 +137,31 @@ final class ControlFiles {
         return damages;
     }
 
-    /** Returns whether a save has failed, or none has followed the read. */
+    /** Returns whether a save has failed, or the files were missing or damaged and none has followed. */
     boolean needsRewrite() {
         return needsRewrite;
     }
 
+    /** Makes the next save write every entry, also those that are no change. */
+    void requireRewrite() {
+        needsRewrite = true;
+    }
+
     /** Makes {@code changes} durable, after which the log has {@code entries}. A superseded private key or password is erased. */
     void saveChanges(List<ControlState.Change> changes, Collection<ControlEntry> entries) throws IOException {
+        List<ControlEntry> changed = changes.stream()
+                .flatMap(change -> Stream.ofNullable(change.current()))
+                .filter(ControlFiles::isSaved)
+                .toList();
         boolean rewrites = needsRewrite
-                || lineCount + changes.size() > Math.max(MIN_COMPACTED_LINE_COUNT, 2L * entries.size())
-                || changes.stream().anyMatch(ControlFiles::replacesSecret)
+                || lineCount + changed.size() > Math.max(MIN_COMPACTED_LINE_COUNT, 2L * entries.size())
+                || changes.stream().anyMatch(change -> replacesSecret(change) || outranksSuccessor(change))
                 || !files.stream().allMatch(Files::exists);
-        Collection<ControlEntry> written = rewrites
-                ? entries
-                : changes.stream()
-                        .flatMap(change -> Optional.ofNullable(change.current()).stream())
-                        .toList();
+        if (!rewrites && changed.isEmpty()) {
+            return;
+        }
+        List<ControlEntry> written =
+                rewrites ? entries.stream().filter(ControlFiles::isSaved).toList() : changed;
         needsRewrite = true;
         StringBuilder text = new StringBuilder();
         written.forEach(entry -> appendLine(text, entry));
@@ -145,6 +176,18 @@ final class ControlFiles {
         }
         lineCount = (rewrites ? 0 : lineCount) + written.size();
         needsRewrite = false;
+    }
+
+    /** These two kinds are true only of the source's present history, and supersede no durable entry. */
+    private static boolean isSaved(ControlEntry entry) {
+        return !entry.hasKind(ControlEntry.OFFICE) && !entry.hasKind(ControlEntry.CONFIRMATION);
+    }
+
+    /** Returns whether the line of the previous entry would prevail in the next read, because the source has lost that entry. */
+    private static boolean outranksSuccessor(ControlState.Change change) {
+        ControlEntry previous = change.previous();
+        ControlEntry current = change.current();
+        return previous != null && isSaved(previous) && (current == null || current.version() < previous.version());
     }
 
     private static boolean replacesSecret(ControlState.Change change) {

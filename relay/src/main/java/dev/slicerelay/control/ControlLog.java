@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class ControlLog {
     private static final String SELECT_ENTRIES =
             "SELECT key, kind, version, office_id, durable, value::text, first_horizon FROM {entries} entry ";
+
+    private static final int MAX_BATCH_SIZE = 2_000;
 
     private final Connection connection;
     private final boolean isFormat6;
@@ -58,6 +61,14 @@ public final class ControlLog {
                 connection, "SELECT installation_id FROM slicerelay." + (isFormat6 ? "security" : "control_head"));
     }
 
+    /** Returns a text that changes with every change of an entry. Format 6 has none, nor has a log that a restore is loading. */
+    public Optional<String> findStamp() throws SQLException {
+        return isFormat6
+                ? Optional.empty()
+                : Sql.queryFirstRow(connection, getStatement("read-head.sql"), row -> row.getString(3), -1L, "")
+                        .filter(stamp -> !stamp.isEmpty());
+    }
+
     /** Returns the entries of {@code kind} in the order of their versions: those of {@code officeId}, or all if it is null. */
     public List<ControlEntry> readEntries(String kind, @Nullable String officeId) throws SQLException {
         return queryEntries(
@@ -78,16 +89,23 @@ public final class ControlLog {
         return isFormat6 ? queryEntries("") : queryEntries("WHERE batch_number > ?", batchNumber);
     }
 
-    /** Appends {@code entries}, whose keys are distinct, in one round trip. */
+    /** Appends {@code entries}, whose keys are distinct. Many are atomic only within {@link #runLocked}. */
     public void appendEntries(List<ControlEntry> entries) throws SQLException {
-        if (!entries.isEmpty()) {
-            Sql.executeUpdate(connection, formatAppend("?::jsonb"), ControlJson.formatValue(entries));
+        for (List<ControlEntry> batch : splitEntries(entries)) {
+            Sql.executeUpdate(connection, formatAppend("?::jsonb"), ControlJson.formatValue(batch));
         }
+    }
+
+    /** Returns parts of {@code entries} that one statement appends well within the network timeout. */
+    static List<List<ControlEntry>> splitEntries(List<ControlEntry> entries) {
+        return entries.stream().gather(Gatherers.windowFixed(MAX_BATCH_SIZE)).toList();
     }
 
     /** As {@link #appendEntries}, with the confirmations of their claims. See {@link OfficeClaim}. */
     public void appendClaims(List<ControlEntry> entries) throws SQLException {
-        appendEntries(OfficeClaim.addConfirmations(this, entries));
+        for (List<ControlEntry> batch : splitEntries(entries)) {
+            appendEntries(OfficeClaim.addConfirmations(this, batch));
+        }
     }
 
     /** Returns statements that append the entries which {@code jsonExpression} yields as a {@code jsonb} array, or none for NULL. */

@@ -276,8 +276,12 @@ public final class ControlReplica implements AutoCloseable {
 
     private Copy loadCopy(long installationId) {
         ControlFiles files = new ControlFiles(directory, installationId);
-        List<ControlEntry> saved = new ArrayList<>(importer.apply(installationId));
+        List<ControlEntry> imported = importer.apply(installationId);
+        List<ControlEntry> saved = new ArrayList<>(imported);
         saved.addAll(files.readEntries());
+        if (!imported.isEmpty()) {
+            files.requireRewrite();
+        }
         return new Copy(installationId, new ControlState(saved), files);
     }
 

@@ -19,9 +19,6 @@ public final class SourceControlPlane implements ControlPlane {
     private static final Logger LOG = LoggerFactory.getLogger(SourceControlPlane.class);
     private static final int NETWORK_TIMEOUT_MILLIS = 5_000;
 
-    /** Keeps the transaction that returns a large log below the network timeout. */
-    private static final int MAX_BATCH_SIZE = 2_000;
-
     /** The SQLSTATE {@code cannot_connect_now}. */
     private static final String NOT_READY_STATE = "57P03";
 
@@ -94,8 +91,7 @@ public final class SourceControlPlane implements ControlPlane {
         List<ControlEntry> entries = isFormat6
                 ? offered.stream().filter(SourceControlPlane::fitsFormat6).toList()
                 : offered;
-        for (int start = 0; start < entries.size(); start += MAX_BATCH_SIZE) {
-            List<ControlEntry> batch = entries.subList(start, Math.min(entries.size(), start + MAX_BATCH_SIZE));
+        for (List<ControlEntry> batch : ControlLog.splitEntries(entries)) {
             runOperation(log -> Sql.executeUpdate(
                     log.getConnection(),
                     formatAppend(log, batch),

@@ -17,6 +17,7 @@ import dev.slicerelay.protocol.TokenKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -59,10 +60,14 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
         Set<String> officeIds = changed.stream()
                 .map(CredentialIndex::findOfficeId)
                 .filter(Objects::nonNull)
-                .collect(Collectors.toSet());
-        if (changed.stream()
-                .anyMatch(entry -> entry.officeId() == null
-                        && (entry.hasKind(ControlEntry.CERTIFICATE) || CredentialIndex.isEdgeRevocation(entry)))) {
+                .collect(Collectors.toCollection(HashSet::new));
+        // The permit of each office lists the revoked edges of its region.
+        changed.stream()
+                .filter(entry -> entry.officeId() == null && CredentialIndex.isEdgeRevocation(entry))
+                .forEach(entry -> officeIds.addAll(index.listRegionOffices(entry.parseValue(StoredToken.class)
+                        .describeHolder(entry.key(), null)
+                        .regionId())));
+        if (changed.stream().anyMatch(entry -> entry.hasKind(ControlEntry.CERTIFICATE))) {
             notifyListeners(_ -> true);
         } else if (!officeIds.isEmpty()) {
             notifyListeners(officeIds::contains);

@@ -1,11 +1,9 @@
 package dev.slicerelay.security;
 
-import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.Warning;
-import dev.slicerelay.source.Sql;
-import java.sql.Connection;
-import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The states of credentials that need an operator. */
@@ -20,13 +18,10 @@ public final class CredentialWarnings {
             boolean hasRow,
             @Nullable Long pausedTokenId) {}
 
-    public static List<Warning> readWarnings(Connection connection) throws SQLException {
-        List<BlockedOffice> offices = Sql.queryRows(
-                connection,
-                ControlLog.open(connection)
-                        .expandQuery(Sql.getResource(CredentialWarnings.class, "read-blocked-offices.sql")),
-                row -> new BlockedOffice(
-                        row.getString(1), row.getBoolean(2), row.getBoolean(3), row.getObject(4, Long.class)));
+    public static List<Warning> listWarnings(TokenSummary tokens) {
+        List<BlockedOffice> offices = tokens.listBlockedOffices().stream()
+                .flatMap(groups -> findBlockedOffice(groups).stream())
+                .toList();
         List<String> messages = offices.size() <= MAX_LISTED_OFFICES
                 ? offices.stream().map(CredentialWarnings::describeOffice).toList()
                 : List.of(offices.size()
@@ -36,6 +31,22 @@ public final class CredentialWarnings {
         return messages.stream()
                 .map(message -> new Warning(Warning.Kind.TOKENS_SUSPENDED, message))
                 .toList();
+    }
+
+    /** Returns the office if it has a paused token, or a row and no token which receives rows. */
+    private static Optional<BlockedOffice> findBlockedOffice(List<TokenSummary.Group> groups) {
+        Optional<Long> firstPausedId = groups.stream()
+                .filter(group -> group.pausedCount() > 0)
+                .map(TokenSummary.Group::firstPausedId)
+                .min(Comparator.naturalOrder());
+        boolean isBlocked = groups.stream().allMatch(TokenSummary.Group::isBlocked);
+        boolean hasRow = groups.getFirst().officeExists();
+        return Optional.of(new BlockedOffice(
+                        groups.getFirst().officeId(),
+                        firstPausedId.isPresent(),
+                        hasRow,
+                        isBlocked ? null : firstPausedId.orElse(null)))
+                .filter(office -> office.isPaused || (isBlocked && hasRow));
     }
 
     private static String describeOffice(BlockedOffice office) {

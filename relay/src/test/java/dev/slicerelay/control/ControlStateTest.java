@@ -71,6 +71,30 @@ class ControlStateTest {
         }
     }
 
+    @Test
+    void savedCopyIsContinuedAfterARestartAndForgetsWhatTheSourceHasLost(@TempDir Path directory) throws IOException {
+        ControlEntry kept = createEntry("kept", 1);
+        ControlEntry lost = createEntry("key", 5);
+        ControlEntry lower = createEntry("key", 3);
+        new ControlFiles(directory, 7).saveChanges(List.of(), List.of(kept));
+
+        ControlFiles files = new ControlFiles(directory, 7);
+        assertThat(files.readEntries()).containsExactly(kept);
+        assertThat(files.needsRewrite()).isFalse();
+        files.saveChanges(List.of(new ControlState.Change(null, lost)), List.of(kept, lost));
+        assertThat(new ControlFiles(directory, 7).readEntries()).containsExactly(kept, lost);
+        files.saveChanges(List.of(new ControlState.Change(lost, lower)), List.of(kept, lower));
+        assertThat(new ControlFiles(directory, 7).readEntries()).containsExactly(kept, lower);
+
+        for (String name : List.of("a", "b", "c")) {
+            Path file = directory.resolve("0000000000000007-" + name + ".v1");
+            Files.writeString(file, Files.readString(file).strip());
+        }
+        ControlFiles torn = new ControlFiles(directory, 7);
+        assertThat(torn.readEntries()).containsExactly(kept, lower);
+        assertThat(torn.needsRewrite()).isTrue();
+    }
+
     private static ControlEntry createEntry(String key, long version) {
         return ControlEntry.create(key, "kind of a later release", version, "7", Map.of("step", version));
     }

@@ -11,6 +11,7 @@ import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.security.CredentialWarnings;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
+import dev.slicerelay.security.TokenSummary;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
@@ -228,7 +229,7 @@ class OfficeTrackerTest {
         assertThat(runSteps()).isEqualTo("2 paused, 3 suspended");
         assertThat(tokens.reinstateOfficeTokens("2")).isZero();
         try (Connection connection = source.getConnection()) {
-            assertThat(CredentialWarnings.readWarnings(connection))
+            assertThat(CredentialWarnings.listWarnings(TokenSummary.read(connection)))
                     .singleElement()
                     .matches(warning -> warning.text().contains("'slicerelay token reinstate --id 2'"));
         }

@@ -36,7 +36,8 @@ final class ChildSessions implements EdgeAcceptor {
         this.access = access;
         this.feeds = feeds;
         this.handlerFactory = handlerFactory;
-        access.addChangeListener(isAffected -> sessions.values().forEach(session -> session.sendChanges(isAffected)));
+        access.addChangeListener(
+                isAffected -> sessions.values().parallelStream().forEach(session -> session.sendChanges(isAffected)));
     }
 
     @Override

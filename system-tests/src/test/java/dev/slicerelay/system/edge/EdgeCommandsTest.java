@@ -7,6 +7,8 @@ import dev.slicerelay.model.Release;
 import dev.slicerelay.system.ClusterFixture;
 import dev.slicerelay.system.RegionSchema;
 import dev.slicerelay.system.ShopSchema;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.EdgeProcess;
 import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
@@ -93,6 +95,35 @@ final class EdgeCommandsTest {
                 .map(JsonNode::asText)
                 .containsExactlyInAnyOrder("1", "2");
         fixture.awaitExceptions();
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void verifyNamesTheRowsThatDifferBehindAnEdge() {
+        fixture.allowWarning("differs from its slice");
+        Database office = cluster.createOfficeDatabase("1", DatabaseKind.POSTGRESQL);
+        cluster.startOffice(
+                "1", office, List.of(edges.startEdge(RegionSchema.NORTH).getAddress()));
+        fixture.awaitExactSlices();
+
+        // The repair of either customer changes the other, so no audit can remove the difference before the command.
+        office.execute("""
+                SET slicerelay.applying = on; UPDATE customer SET name = 'edited' WHERE id = 1;
+                CREATE FUNCTION edit_other() RETURNS trigger LANGUAGE plpgsql SET session_replication_role = replica
+                    AS $$ BEGIN UPDATE public.customer SET name = 'edited' WHERE id = 3 - NEW.id; RETURN NULL; END $$;
+                CREATE TRIGGER edit AFTER UPDATE ON customer FOR EACH ROW WHEN (NEW.name <> 'edited') EXECUTE FUNCTION edit_other()""");
+        JsonNode result =
+                fixture.readJson("verify", "--office", "1", "--repair").at("/offices/0");
+        assertThat(result.path("result").asText()).isEqualTo("different");
+        assertThat(result.path("differences"))
+                .map(row -> row.path("table").asText() + " " + row.path("kind").asText() + " " + row.path("inRelay"))
+                .containsExactly("customer changed false");
+
+        office.execute("DROP TRIGGER edit ON customer");
+        assertThat(fixture.readJson("verify", "--office", "1", "--repair")
+                        .path("exact")
+                        .asBoolean())
+                .isTrue();
         fixture.awaitExactSlices();
     }
 

@@ -51,12 +51,10 @@ final class EdgeRestoreTest {
 
         restore.restoreBackup(kind);
         restore.startRelay();
-        Polling.waitUntil(
-                "the dry run lists the lost row",
-                ClusterFixture.TIMEOUT,
-                () -> fixture.readJson("accept-history", "--dry-run", "--office", "2")
-                        .findValuesAsText("key")
-                        .equals(List.of("5")));
+        awaitRelay("2", second);
+        assertThat(fixture.readJson("accept-history", "--dry-run", "--office", "2")
+                        .findValuesAsText("key"))
+                .containsExactly("5");
         restore.acceptHistory();
         fixture.awaitExactSlices();
         awaitRelay("1", first);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.protocol.AccessMessage;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
@@ -108,7 +109,8 @@ final class EdgeScopeTest {
                     formatPause("3"))) {
                 assertThat(edge.sendCall(request).isFailure()).as(request).isFalse();
             }
-            byte[] batch = MessageCodec.encodeMessage(new Message.WriteBatch(1, 0, List.of(), 0, new byte[32]));
+            byte[] batch =
+                    MessageCodec.encodeMessage(new Message.WriteBatch(1, 0, List.of(), Settlement.NONE, new byte[32]));
             assertThat(edge.sendCall("{'call':'SubmitWrites','officeId':'3','batch':'" + encodeBytes(batch) + "'}")
                             .text())
                     .contains("may not pass on");
