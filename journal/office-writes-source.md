@@ -47,3 +47,28 @@ Two wrong guesses showed in a fault test with tills, of 11,594 writes under 55 f
   `office_column` rules in the other tables, and a relay that is behind waits.
 
 
+## Measurements
+
+All ran on 16 shared cores of a machine whose load average was between 95 and 180, so wall times are pessimistic, and each process switch
+costs more than usual. That favours batches over ordinary clients.
+
+`WriteBenchmark 12000 3 10000` sends 12,000 row writes a second from 1,500 offices through three relays' write services, and alternates with
+16 ordinary clients that run the same prepared statements. Both have capture triggers. It counts the CPU time of all server processes, with the
+deletion of receipts, and without any relay reading the journal. A stub stands for the store's proofs.
+
+| Write | Ordinary client, µs | Office write, µs | Ratio |
+|---|---|---|---|
+| An order, a line and a change of stock | 936, 972, 1,008 | 546, 510, 559 | 0.58, 0.52, 0.55 |
+| One change of stock | 370, 454, 400 | 207, 240, 236 | 0.56, 0.53, 0.59 |
+
+One office's backlog is decided by one backend at a time, because its writes are ordered.
+
+| Backlog | Time | Source CPU |
+|---|---|---|
+| 30,000 sales of three rows, in the benchmark | 19.8 s | 14.3 s |
+| 100,000 inserts, from the start of a SQLite office until none is pending | 44 s | not measured |
+| 100,000 sales of three rows, likewise | 98 s | not measured |
+
+The aim was 30 s for 100,000, and these runs miss it. The backend's own CPU time is 72% of the first row, so planning the next transaction
+during the present one, or larger transactions, could gain 28% at most. The rest needs fewer index entries and triggers for each write: the
+log, the receipt with its journal record, and `inserted_row` add three rows and seven index entries to a sale's three rows.

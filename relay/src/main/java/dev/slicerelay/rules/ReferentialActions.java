@@ -157,6 +157,30 @@ final class ReferentialActions {
         return conditions.isEmpty() ? null : String.join(" AND ", conditions);
     }
 
+    /** Returns {@link WriteRules.Permission#cascadedKeyQueries} of a {@code change} that has no refusal. It follows a cycle once. */
+    List<String> listCascadedKeyQueries(Change change, String alias, ReferenceChecks references) {
+        return listCascadedKeyQueries(change, alias, references, List.of());
+    }
+
+    private List<String> listCascadedKeyQueries(Change change, String alias, ReferenceChecks references, List<Action> path) {
+        List<String> queries = new ArrayList<>();
+        for (Action action : listActions(change)) {
+            Change effect = action.getEffect(change);
+            if (effect.isDelete && !path.contains(action)) {
+                String child = membership.createAlias();
+                String rows = " FROM " + MembershipSql.formatTable(effect.table.table) + " " + child;
+                String condition = " WHERE " + formatJoin(action, child, alias);
+                String keyText = references.formatKeyText(effect.table.table, child);
+                if (keyText != null) {
+                    queries.add("SELECT " + effect.table.table.id() + ", " + keyText + rows + condition);
+                }
+                listCascadedKeyQueries(effect, child, references, Stream.concat(path.stream(), Stream.of(action)).toList())
+                        .forEach(query -> queries.add("SELECT deeper.*" + rows + ", LATERAL (" + query + ") deeper" + condition));
+            }
+        }
+        return queries;
+    }
+
     private static String formatJoin(Action action, String childAlias, String parentAlias) {
         return IntStream.range(0, action.childColumns.size())
                 .mapToObj(index -> SourceRelations.formatEquality(

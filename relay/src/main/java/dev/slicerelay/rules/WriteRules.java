@@ -65,9 +65,10 @@ public record WriteRules(
      *
      * @param refusal why it is suspended: a migration has made it one that init would refuse
      * @param cascadeSql whether each row that a foreign key action would change is selected; null if that always holds
+     * @param cascadedKeyQueries each lists the table id and the {@link WritableTable#keyTextSql} of rows that a cascade deletes
      */
     public record Permission(
-            @Nullable String refusal, @Nullable String cascadeSql) {}
+            @Nullable String refusal, @Nullable String cascadeSql, List<String> cascadedKeyQueries) {}
 
     /**
      * The type of a column or a parameter.

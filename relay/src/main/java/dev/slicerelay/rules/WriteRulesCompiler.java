@@ -184,7 +184,7 @@ final class WriteRulesCompiler {
     private Permission compileInsert(BoundWrites bound) {
         Optional<String> refusal = findRowRefusal(bound).or(() -> findTableRefusal(bound));
         return new Permission(
-                refusal.map(cause -> refuse(bound, "insert", cause)).orElse(null), null);
+                refusal.map(cause -> refuse(bound, "insert", cause)).orElse(null), null, List.of());
     }
 
     /** Returns why no row can be inserted or deleted. */
@@ -223,8 +223,8 @@ final class WriteRulesCompiler {
                         .filter(_ -> input.excluded.chooseKey(bound.table).isEmpty()))
                 .or(() -> actions.findRefusal(change));
         return refusal.isPresent()
-                ? new Permission(refuse(bound, verb, refusal.get()), null)
-                : new Permission(null, actions.formatCondition(change, ROW_ALIAS));
+                ? new Permission(refuse(bound, verb, refusal.get()), null, List.of())
+                : new Permission(null, actions.formatCondition(change, ROW_ALIAS), actions.listCascadedKeyQueries(change, ROW_ALIAS, references));
     }
 
     private WritableColumn compileColumn(BoundWrites bound, SourceColumn column, @Nullable Boolean isRequiredOffice) {

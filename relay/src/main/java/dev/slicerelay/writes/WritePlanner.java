@@ -306,16 +306,26 @@ final class WritePlanner {
                 ? table.selectedSql()
                 : "CASE WHEN (" + keyTest + " AND " + table.selectedSql() + ") IS NOT TRUE THEN false" + checks
                         + " ELSE true END";
-        String prefix = removesKey && table.keyTextSql() != null
-                ? "WITH forgotten AS (DELETE FROM slicerelay.inserted_row WHERE table_id = " + table.id()
-                        + " AND row_key = (SELECT " + table.keyTextSql() + rows + keyTest + ") COLLATE \"C\") "
-                : "";
+        String prefix = removesKey ? formatKeyRemoval(table, permissions, keyTest) : "";
         if (removesKey) {
             insertedRows.clear();
         }
         String statement = prefix + formatHead.apply(step) + " WHERE " + keyTest + " AND " + condition + " RETURNING ";
         step.setTemplate(array -> statement + array);
         return step;
+    }
+
+    /** Returns a WITH clause that ends the office's claim to the keys that a statement frees, which other rows may get. */
+    private static String formatKeyRemoval(WritableTable table, List<Permission> permissions, String keyTest) {
+        String keys = Stream.concat(
+                        Stream.ofNullable(table.keyTextSql()).map(keyText -> "SELECT " + table.id() + ", " + keyText),
+                        permissions.stream().flatMap(permission -> permission.cascadedKeyQueries().stream()))
+                .collect(Collectors.joining(" UNION ALL "));
+        return keys.isEmpty()
+                ? ""
+                : "WITH forgotten AS (DELETE FROM slicerelay.inserted_row WHERE ctid = ANY (ARRAY(SELECT own.ctid FROM " + table.sqlName()
+                        + " " + ROW_ALIAS + ", LATERAL (" + keys + ") removed(table_id, row_key), LATERAL (SELECT ctid FROM slicerelay.inserted_row"
+                        + " WHERE table_id = removed.table_id AND row_key = removed.row_key COLLATE \"C\" OFFSET 0) own WHERE " + keyTest + "))) ";
     }
 
     private SortedMap<Integer, ColumnValue> bindKey(WritableTable table, Map<String, Value> key) {

@@ -186,6 +186,26 @@ class PermissionTest {
     }
 
     @Test
+    void keyThatACascadeHasFreedIsNoLongerTheOfficesOwn() throws SQLException {
+        fixture.install(
+                SHOP_SCHEMA + """
+                        ALTER TABLE sales_order DROP CONSTRAINT sales_order_customer_id_fkey,
+                            ADD FOREIGN KEY (customer_id) REFERENCES customer ON DELETE CASCADE;
+                        CREATE TABLE complaint (line_id integer REFERENCES order_line)""",
+                SHOP_RULES + "  - {table: customer, delete: true}\n  - {table: complaint, insert: true}");
+        assertThat(fixture.decideWrite("1", """
+                [{'insert': 'sales_order', 'values': {'id': 7, 'customer_id': 1}},
+                 {'insert': 'order_line', 'values': {'id': 8, 'order_id': 7, 'product_id': 1, 'quantity': 1}}]""")).startsWith("applied");
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.inserted_row")).isEqualTo(2);
+
+        assertThat(fixture.decideWrite("1", "[{'delete': 'customer', 'key': {'id': 1}}]")).startsWith("applied");
+
+        source.execute("INSERT INTO sales_order VALUES (7, 2); INSERT INTO order_line VALUES (8, 7, 2, 1)");
+        assertThat(fixture.decideWrite("1", "[{'insert': 'complaint', 'values': {'line_id': 8}}]")).startsWith("rejected forbidden_reference");
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.inserted_row")).isZero();
+    }
+
+    @Test
     void retryAcceptsAnUnprovenReferenceButNeverADisprovenOne() throws Exception {
         fixture.install(SHOP_SCHEMA, SHOP_RULES);
         OfficeWrite disproven = fixture.createWrite(formatOrder(2));
