@@ -162,7 +162,8 @@ final class ReferentialActions {
         return listCascadedKeyQueries(change, alias, references, List.of());
     }
 
-    private List<String> listCascadedKeyQueries(Change change, String alias, ReferenceChecks references, List<Action> path) {
+    private List<String> listCascadedKeyQueries(
+            Change change, String alias, ReferenceChecks references, List<Action> path) {
         List<String> queries = new ArrayList<>();
         for (Action action : listActions(change)) {
             Change effect = action.getEffect(change);
@@ -174,8 +175,13 @@ final class ReferentialActions {
                 if (keyText != null) {
                     queries.add("SELECT " + effect.table.table.id() + ", " + keyText + rows + condition);
                 }
-                listCascadedKeyQueries(effect, child, references, Stream.concat(path.stream(), Stream.of(action)).toList())
-                        .forEach(query -> queries.add("SELECT deeper.*" + rows + ", LATERAL (" + query + ") deeper" + condition));
+                listCascadedKeyQueries(
+                                effect,
+                                child,
+                                references,
+                                Stream.concat(path.stream(), Stream.of(action)).toList())
+                        .forEach(query ->
+                                queries.add("SELECT deeper.*" + rows + ", LATERAL (" + query + ") deeper" + condition));
             }
         }
         return queries;

@@ -224,7 +224,10 @@ final class WriteRulesCompiler {
                 .or(() -> actions.findRefusal(change));
         return refusal.isPresent()
                 ? new Permission(refuse(bound, verb, refusal.get()), null, List.of())
-                : new Permission(null, actions.formatCondition(change, ROW_ALIAS), actions.listCascadedKeyQueries(change, ROW_ALIAS, references));
+                : new Permission(
+                        null,
+                        actions.formatCondition(change, ROW_ALIAS),
+                        actions.listCascadedKeyQueries(change, ROW_ALIAS, references));
     }
 
     private WritableColumn compileColumn(BoundWrites bound, SourceColumn column, @Nullable Boolean isRequiredOffice) {

@@ -1,6 +1,7 @@
 package dev.slicerelay.writes;
 
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -26,6 +27,9 @@ final class DeviceBatch {
     /** The device's previous write, if this relay has decided that. A restored source may lack it. */
     @Nullable
     Decision previous;
+
+    /** Where the relay and the office are. If the source has lost one, the office has yet to learn which writes to send again. */
+    List<Position> senderPositions = List.of();
 
     int decidedCount;
     Obstacle obstacle = Obstacle.NONE;

@@ -80,6 +80,12 @@ public final class LedgerHistory implements SliceHistory {
     }
 
     @Override
+    public Position getHead() {
+        Ledger ledger = ledgers.get();
+        return ledger == null ? Position.NONE : ledger.getHead();
+    }
+
+    @Override
     public void followChanges() {
         Ledger ledger = ledgers.get();
         if (ledger != null) {

@@ -38,6 +38,11 @@ public interface SliceHistory {
     /** Without {@code maySearch}, this takes microseconds. */
     Answer findAnswer(Question question, boolean maySearch);
 
+    /** Returns the relay's own position, or {@link Position#NONE}. */
+    default Position getHead() {
+        return Position.NONE;
+    }
+
     /** Must run every few seconds. */
     default void followChanges() {}
 }

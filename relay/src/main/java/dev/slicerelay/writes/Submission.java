@@ -2,6 +2,7 @@ package dev.slicerelay.writes;
 
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.OfficeWrite;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.writes.DeviceBatch.Decision;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,7 @@ final class Submission {
     final CompletableFuture<Void> result = new CompletableFuture<>();
 
     private final long firstHorizon;
+    private final List<Position> senderPositions;
     private List<OfficeWrite> writes;
     private Lane lane;
     private @Nullable Decision previous;
@@ -30,7 +32,14 @@ final class Submission {
     private int waitCount;
     private int failureCount;
 
-    Submission(Device device, List<OfficeWrite> writes, long firstHorizon, Lane lane, @Nullable Decision previous) {
+    Submission(
+            Device device,
+            List<OfficeWrite> writes,
+            long firstHorizon,
+            Lane lane,
+            @Nullable Decision previous,
+            List<Position> senderPositions) {
+        this.senderPositions = senderPositions;
         this.device = device;
         this.writes = writes;
         this.firstHorizon = firstHorizon;
@@ -54,6 +63,7 @@ final class Submission {
     DeviceBatch createBatch(int writeCount) {
         DeviceBatch batch = new DeviceBatch(device, writes.subList(0, writeCount), firstHorizon);
         batch.previous = previous;
+        batch.senderPositions = senderPositions;
         batch.searchesLedger = searchesLedger;
         batch.isLastAttempt = failureCount >= MAX_FAILURE_COUNT;
         batch.mayTimeOut = lane == Lane.SLOW;

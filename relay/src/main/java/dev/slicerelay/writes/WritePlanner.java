@@ -323,9 +323,12 @@ final class WritePlanner {
                 .collect(Collectors.joining(" UNION ALL "));
         return keys.isEmpty()
                 ? ""
-                : "WITH forgotten AS (DELETE FROM slicerelay.inserted_row WHERE ctid = ANY (ARRAY(SELECT own.ctid FROM " + table.sqlName()
-                        + " " + ROW_ALIAS + ", LATERAL (" + keys + ") removed(table_id, row_key), LATERAL (SELECT ctid FROM slicerelay.inserted_row"
-                        + " WHERE table_id = removed.table_id AND row_key = removed.row_key COLLATE \"C\" OFFSET 0) own WHERE " + keyTest + "))) ";
+                : "WITH forgotten AS (DELETE FROM slicerelay.inserted_row WHERE ctid = ANY (ARRAY(SELECT own.ctid FROM "
+                        + table.sqlName()
+                        + " " + ROW_ALIAS + ", LATERAL (" + keys
+                        + ") removed(table_id, row_key), LATERAL (SELECT ctid FROM slicerelay.inserted_row"
+                        + " WHERE table_id = removed.table_id AND row_key = removed.row_key COLLATE \"C\" OFFSET 0) own WHERE "
+                        + keyTest + "))) ";
     }
 
     private SortedMap<Integer, ColumnValue> bindKey(WritableTable table, Map<String, Value> key) {

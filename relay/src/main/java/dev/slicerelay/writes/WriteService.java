@@ -42,7 +42,7 @@ public final class WriteService implements WriteSink, AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    /** The last decision of each device, until a failure makes it start again from its first write without a receipt. */
+    /** The last decision of each device, until the device has been told that the source may have lost it. */
     private final Map<Device, DeviceBatch.Decision> decisions = new ConcurrentHashMap<>();
 
     /** The devices that have left the shared lane, so that sending a write again does not bring it back there. */
@@ -97,7 +97,12 @@ public final class WriteService implements WriteSink, AutoCloseable {
         queuedBytes.addAndGet(byteCount);
         Lane lane = Objects.requireNonNullElse(lanes.getIfPresent(device), Lane.SHARED);
         Submission submission = new Submission(
-                device, List.copyOf(writes), firstHorizons.applyAsLong(officeId), lane, decisions.get(device));
+                device,
+                List.copyOf(writes),
+                firstHorizons.applyAsLong(officeId),
+                lane,
+                decisions.get(device),
+                List.of(history.getHead(), settlement.position()));
         var _ = submission.result.whenComplete((_, _) -> queuedBytes.addAndGet(-byteCount));
         getQueue(lane).addSubmission(submission);
         return submission.result;
@@ -162,6 +167,7 @@ public final class WriteService implements WriteSink, AutoCloseable {
     private void continueSubmission(Submission submission, DeviceBatch batch, long epoch, boolean wasFast) {
         Duration delay = submission.recordCommit(batch, epoch, wasFast);
         if (batch.obstacle == DeviceBatch.Obstacle.NEW_HISTORY) {
+            decisions.remove(submission.device);
             failSubmission(submission, "the source has been restored, and has lost earlier writes");
         } else if (submission.getWrites().isEmpty()) {
             decisions.put(submission.device, submission.getDecision());
@@ -183,7 +189,6 @@ public final class WriteService implements WriteSink, AutoCloseable {
     }
 
     private void failSubmission(Submission submission, String cause) {
-        decisions.remove(submission.device);
         submission.result.completeExceptionally(new IllegalStateException(cause));
     }
 

@@ -86,6 +86,7 @@ final class WriteTransaction {
             if (!log.hasLock(batch.device)) {
                 batch.obstacle = Obstacle.BUSY;
             } else if (hasLostDecision(batch.previous)
+                    || batch.senderPositions.stream().anyMatch(planner::isLost)
                     || batch.attempts.stream().anyMatch(this::awaitsAcceptance)) {
                 batch.obstacle = Obstacle.NEW_HISTORY;
             }

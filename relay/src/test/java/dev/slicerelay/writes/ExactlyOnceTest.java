@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Settlement;
 import dev.slicerelay.testkit.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -284,6 +285,39 @@ class ExactlyOnceTest {
 
         assertThat(fixture.decideWrites("1", write).getFirst()).startsWith("rejected dropped_column");
         assertThat(fixture.retryWrite(write)).startsWith("applied");
+    }
+
+    @Test
+    void officeOrRelayInALostHistorySendsNoNewWriteAheadOfTheLostOnes() throws SQLException {
+        fixture.install(SHOP_SCHEMA, SHOP_RULES);
+        Position fork = fixture.getPosition();
+        Position lost = new Position(fork.epoch(), fork.horizon() + 100, fork.createdMicros() + 1);
+        fixture.acceptHistory();
+        List<OfficeWrite> writes = List.of(fixture.createWrite("new", formatEvent("new"), lost));
+        SliceHistory lostLedger = new SliceHistory() {
+            @Override
+            public Answer findAnswer(Question question, boolean maySearch) {
+                return Answer.UNKNOWN;
+            }
+
+            @Override
+            public Position getHead() {
+                return lost;
+            }
+        };
+
+        try (WriteService lostRelay = new WriteService(fixture.source, lostLedger, () -> true, _ -> 0)) {
+            for (CompletableFuture<Void> result : List.of(
+                    lostRelay.submitWrites("1", "a", writes, Settlement.NONE),
+                    fixture.getRelay(0).submitWrites("1", "b", writes, new Settlement(0, lost)))) {
+                assertThat(result)
+                        .failsWithin(WriteFixture.TIMEOUT)
+                        .withThrowableThat()
+                        .withMessageContaining("has lost earlier writes");
+            }
+        }
+        assertThat(listEvents()).isEmpty();
+        assertThat(fixture.decideWrites("1", writes.getFirst()).getFirst()).startsWith("applied");
     }
 
     @Test

@@ -196,13 +196,17 @@ class PermissionTest {
         assertThat(fixture.decideWrite("1", """
                 [{'insert': 'sales_order', 'values': {'id': 7, 'customer_id': 1}},
                  {'insert': 'order_line', 'values': {'id': 8, 'order_id': 7, 'product_id': 1, 'quantity': 1}}]""")).startsWith("applied");
-        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.inserted_row")).isEqualTo(2);
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.inserted_row"))
+                .isEqualTo(2);
 
-        assertThat(fixture.decideWrite("1", "[{'delete': 'customer', 'key': {'id': 1}}]")).startsWith("applied");
+        assertThat(fixture.decideWrite("1", "[{'delete': 'customer', 'key': {'id': 1}}]"))
+                .startsWith("applied");
 
         source.execute("INSERT INTO sales_order VALUES (7, 2); INSERT INTO order_line VALUES (8, 7, 2, 1)");
-        assertThat(fixture.decideWrite("1", "[{'insert': 'complaint', 'values': {'line_id': 8}}]")).startsWith("rejected forbidden_reference");
-        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.inserted_row")).isZero();
+        assertThat(fixture.decideWrite("1", "[{'insert': 'complaint', 'values': {'line_id': 8}}]"))
+                .startsWith("rejected forbidden_reference");
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.inserted_row"))
+                .isZero();
     }
 
     @Test

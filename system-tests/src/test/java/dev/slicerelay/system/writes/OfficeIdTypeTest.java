@@ -35,7 +35,8 @@ class OfficeIdTypeTest {
                 writes: [{table: sale, insert: true, update: [note]}]
                 """);
         fixture.getCluster().startRelay();
-        Database till = fixture.getCluster().startOffice(officeId, DatabaseKind.SQLITE).getDatabase();
+        Database till =
+                fixture.getCluster().startOffice(officeId, DatabaseKind.SQLITE).getDatabase();
         fixture.awaitExactSlices();
 
         till.execute("""
@@ -46,7 +47,8 @@ class OfficeIdTypeTest {
                 "the write is decided",
                 ClusterFixture.TIMEOUT,
                 () -> till.queryLong("SELECT count(*) FROM slicerelay_outbox WHERE state = 'pending'") == 0);
-        assertThat(till.queryRows("SELECT note FROM sale UNION ALL SELECT coalesce(reason, state) FROM slicerelay_outbox"))
+        assertThat(till.queryRows(
+                        "SELECT note FROM sale UNION ALL SELECT coalesce(reason, state) FROM slicerelay_outbox"))
                 .containsExactly("paid", "applied");
         fixture.getCluster().runHelperCommand("verify").requireSuccess();
     }
