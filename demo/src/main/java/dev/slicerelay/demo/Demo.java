@@ -1,5 +1,8 @@
 package dev.slicerelay.demo;
 
+import dev.slicerelay.testkit.EdgeProcess;
+import dev.slicerelay.testkit.TcpProxy;
+
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Generator;
 import dev.slicerelay.finvale.Move;
@@ -38,7 +41,11 @@ public final class Demo {
     private static final Scale SCALE = new Scale(1, 200_000, 12, 1, 10_000, 8, 2);
     private static final PeakLoad.Settings LOAD = new PeakLoad.Settings(500, 20, 8);
     private static final int RELAY_COUNT = 3;
-    private static final int STEP_COUNT = 8;
+
+/** The offices from this id on are in region 1, behind an edge. */
+private static final int FIRST_REGIONAL_OFFICE = 9;
+
+    private static final int STEP_COUNT = 9;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final Dataset dataset = new Dataset(SCALE);
@@ -48,6 +55,10 @@ public final class Demo {
     private final Database source;
     private final PrintWriter output;
     private int stepNumber;
+
+/** The edge's link to a relay. */
+@SuppressWarnings("NullAway.Init")
+private TcpProxy uplink;
 
     private Demo(LocalCluster cluster, PrintWriter output) {
         this.cluster = cluster;
@@ -65,8 +76,9 @@ public final class Demo {
                 demo.showReassignment();
                 demo.showLateCommit();
                 demo.showRefusal();
-                demo.showOfflineOrder();
-                demo.showRelayFailure();
+demo.showOfflineOrder();
+                demo.showEdge();
+demo.showRelayFailure();
             }
             boolean exact = demo.verifyOffices();
             if (keepRunning) {
@@ -79,7 +91,8 @@ public final class Demo {
     private void startCluster() throws Exception {
         printStep("Head office");
         Generator.generateDatabase(dataset, source);
-        cluster.installRules(Dataset.readRules() + OfficeWriteMix.prepareSource(source));
+        source.execute("UPDATE office SET region_id = CASE WHEN id >= " + FIRST_REGIONAL_OFFICE + " THEN 1 ELSE 2 END");
+cluster.installRules(Dataset.readRules().replace("offices: office", "offices: {table: office, region_column: region_id}") + OfficeWriteMix.prepareSource(source));
         printLine(
                 "PostgreSQL holds %,d rows in %d tables, and capture is installed.",
                 dataset.getTotalRowCount(), TableDefinition.ALL.size());
@@ -89,12 +102,18 @@ public final class Demo {
             cluster.startRelay();
         }
         cluster.createAllTokens();
-        dataset.getOffices().forEach(office -> cluster.startOffice(office.toString(), DatabaseKind.SQLITE));
+uplink = cluster.startProxy(cluster.getRelays().getFirst().getPort());
+        EdgeProcess edge = cluster.startRegionEdge("1", List.of(uplink.getAddress()));
+for (int office : dataset.getOffices()) {
+String id = Integer.toString(office);
+cluster.startOffice(id, cluster.createOfficeDatabase(id, DatabaseKind.SQLITE), office < FIRST_REGIONAL_OFFICE ? cluster.getRelayAddresses() : List.of(edge.getAddress()));
+}
         cluster.waitForOffices(cluster.getOffices());
         printLine(
                 "%d relay processes have loaded the slices of %d office processes into SQLite, over TLS.",
                 RELAY_COUNT, SCALE.officeCount());
-        printLine("From now on, head office writes %d changes a second.", LOAD.changeRate());
+        printLine("Offices %d to %d are in one region, and connect to its edge.", FIRST_REGIONAL_OFFICE, SCALE.officeCount());
+printLine("From now on, head office writes %d changes a second.", LOAD.changeRate());
     }
 
     private PeakLoad startLoad() {
@@ -204,6 +223,17 @@ public final class Demo {
                 office.queryRows("SELECT state FROM slicerelay_outbox").getFirst(),
                 office.queryRows(query.replace("%s", "sales_order_merged")),
                 source.queryRows(query.replace("%s", "sales_order")));
+    }
+
+    private void showEdge() {
+        printStep("An edge");
+        printLine("The region's edge holds only the rows of its offices. Each has crossed its uplink once, in %,d kB so far.", uplink.getDownstreamByteCount() / 1000);
+        uplink.blackhole();
+        source.execute(formatCarrierInsert(1005));
+        waitForValue(1, "SELECT count(*) FROM carrier WHERE id = 1005", 1);
+        printLine("The uplink fails, and the edge keeps its offices at the last position. Carrier 1005 reaches only the other offices.");
+        uplink.heal();
+        printLine("The uplink returns, and every office has that row after %.2f s.", measureSeconds(() -> waitForCarrier(1005)));
     }
 
     private void showRelayFailure() {
