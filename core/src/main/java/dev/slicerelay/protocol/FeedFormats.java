@@ -2,6 +2,7 @@ package dev.slicerelay.protocol;
 
 import dev.slicerelay.protocol.FeedMessage.Data;
 import dev.slicerelay.protocol.FeedMessage.Poll;
+import dev.slicerelay.protocol.FeedMessage.StreamStart;
 import dev.slicerelay.protocol.FeedMessage.Subscribe;
 import java.util.List;
 
@@ -11,8 +12,13 @@ final class FeedFormats {
             new MessageFormat<>(
                     60,
                     Subscribe.class,
-                    (m, output) -> output.writeFields(m.state()),
-                    input -> new Subscribe(input.readBytes())),
+                    (m, output) -> output.writeFields(m.state(), m.streamId(), m.consumedBytes()),
+                    input -> new Subscribe(input.readBytes(), input.readLong(), input.readLong())),
+            new MessageFormat<>(
+                    63,
+                    StreamStart.class,
+                    (m, output) -> output.writeFields(m.streamId()),
+                    input -> new StreamStart(input.readLong())),
             new MessageFormat<>(
                     61,
                     Data.class,

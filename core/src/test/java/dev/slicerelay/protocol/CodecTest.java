@@ -192,7 +192,8 @@ class CodecTest {
                 new Message.Rejection(Message.Rejection.Reason.FOREIGN_HISTORY, "detail"),
                 new Message.Heartbeat(random.nextBoolean()),
                 new Message.Ping(),
-                new FeedMessage.Subscribe(new byte[] {(byte) random.nextInt()}),
+                new FeedMessage.Subscribe(new byte[] {(byte) random.nextInt()}, random.nextLong(), random.nextLong()),
+                new FeedMessage.StreamStart(random.nextLong()),
                 new FeedMessage.Data(new byte[] {(byte) random.nextInt()}, random.nextBoolean()),
                 new FeedMessage.Poll(random.nextLong(), random.nextLong()),
                 new Message.NewToken("token"));

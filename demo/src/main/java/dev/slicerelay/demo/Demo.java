@@ -1,8 +1,5 @@
 package dev.slicerelay.demo;
 
-import dev.slicerelay.testkit.EdgeProcess;
-import dev.slicerelay.testkit.TcpProxy;
-
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Generator;
 import dev.slicerelay.finvale.Move;
@@ -15,6 +12,7 @@ import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.TransactionMix;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.EdgeProcess;
 import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -22,6 +20,7 @@ import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.Ports;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.RelayProcess;
+import dev.slicerelay.testkit.TcpProxy;
 import dev.slicerelay.testkit.oracle.SliceOracle;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -42,8 +41,8 @@ public final class Demo {
     private static final PeakLoad.Settings LOAD = new PeakLoad.Settings(500, 20, 8);
     private static final int RELAY_COUNT = 3;
 
-/** The offices from this id on are in region 1, behind an edge. */
-private static final int FIRST_REGIONAL_OFFICE = 9;
+    /** The offices from this id on are in region 1, behind an edge. */
+    private static final int FIRST_REGIONAL_OFFICE = 9;
 
     private static final int STEP_COUNT = 9;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -56,9 +55,9 @@ private static final int FIRST_REGIONAL_OFFICE = 9;
     private final PrintWriter output;
     private int stepNumber;
 
-/** The edge's link to a relay. */
-@SuppressWarnings("NullAway.Init")
-private TcpProxy uplink;
+    /** The edge's link to a relay. */
+    @SuppressWarnings("NullAway.Init")
+    private TcpProxy uplink;
 
     private Demo(LocalCluster cluster, PrintWriter output) {
         this.cluster = cluster;
@@ -76,9 +75,9 @@ private TcpProxy uplink;
                 demo.showReassignment();
                 demo.showLateCommit();
                 demo.showRefusal();
-demo.showOfflineOrder();
+                demo.showOfflineOrder();
                 demo.showEdge();
-demo.showRelayFailure();
+                demo.showRelayFailure();
             }
             boolean exact = demo.verifyOffices();
             if (keepRunning) {
@@ -92,7 +91,9 @@ demo.showRelayFailure();
         printStep("Head office");
         Generator.generateDatabase(dataset, source);
         source.execute("UPDATE office SET region_id = CASE WHEN id >= " + FIRST_REGIONAL_OFFICE + " THEN 1 ELSE 2 END");
-cluster.installRules(Dataset.readRules().replace("offices: office", "offices: {table: office, region_column: region_id}") + OfficeWriteMix.prepareSource(source));
+        cluster.installRules(
+                Dataset.readRules().replace("offices: office", "offices: {table: office, region_column: region_id}")
+                        + OfficeWriteMix.prepareSource(source));
         printLine(
                 "PostgreSQL holds %,d rows in %d tables, and capture is installed.",
                 dataset.getTotalRowCount(), TableDefinition.ALL.size());
@@ -102,18 +103,23 @@ cluster.installRules(Dataset.readRules().replace("offices: office", "offices: {t
             cluster.startRelay();
         }
         cluster.createAllTokens();
-uplink = cluster.startProxy(cluster.getRelays().getFirst().getPort());
+        uplink = cluster.startProxy(cluster.getRelays().getFirst().getPort());
         EdgeProcess edge = cluster.startRegionEdge("1", List.of(uplink.getAddress()));
-for (int office : dataset.getOffices()) {
-String id = Integer.toString(office);
-cluster.startOffice(id, cluster.createOfficeDatabase(id, DatabaseKind.SQLITE), office < FIRST_REGIONAL_OFFICE ? cluster.getRelayAddresses() : List.of(edge.getAddress()));
-}
+        for (int office : dataset.getOffices()) {
+            String id = Integer.toString(office);
+            cluster.startOffice(
+                    id,
+                    cluster.createOfficeDatabase(id, DatabaseKind.SQLITE),
+                    office < FIRST_REGIONAL_OFFICE ? cluster.getRelayAddresses() : List.of(edge.getAddress()));
+        }
         cluster.waitForOffices(cluster.getOffices());
         printLine(
                 "%d relay processes have loaded the slices of %d office processes into SQLite, over TLS.",
                 RELAY_COUNT, SCALE.officeCount());
-        printLine("Offices %d to %d are in one region, and connect to its edge.", FIRST_REGIONAL_OFFICE, SCALE.officeCount());
-printLine("From now on, head office writes %d changes a second.", LOAD.changeRate());
+        printLine(
+                "Offices %d to %d are in one region, and connect to its edge.",
+                FIRST_REGIONAL_OFFICE, SCALE.officeCount());
+        printLine("From now on, head office writes %d changes a second.", LOAD.changeRate());
     }
 
     private PeakLoad startLoad() {
@@ -227,13 +233,18 @@ printLine("From now on, head office writes %d changes a second.", LOAD.changeRat
 
     private void showEdge() {
         printStep("An edge");
-        printLine("The region's edge holds only the rows of its offices. Each has crossed its uplink once, in %,d kB so far.", uplink.getDownstreamByteCount() / 1000);
+        printLine(
+                "The region's edge holds only the rows of its offices. Each has crossed its uplink once, in %,d kB so far.",
+                uplink.getDownstreamByteCount() / 1000);
         uplink.blackhole();
         source.execute(formatCarrierInsert(1005));
         waitForValue(1, "SELECT count(*) FROM carrier WHERE id = 1005", 1);
-        printLine("The uplink fails, and the edge keeps its offices at the last position. Carrier 1005 reaches only the other offices.");
+        printLine(
+                "The uplink fails, and the edge keeps its offices at the last position. Carrier 1005 reaches only the other offices.");
         uplink.heal();
-        printLine("The uplink returns, and every office has that row after %.2f s.", measureSeconds(() -> waitForCarrier(1005)));
+        printLine(
+                "The uplink returns, and every office has that row after %.2f s.",
+                measureSeconds(() -> waitForCarrier(1005)));
     }
 
     private void showRelayFailure() {

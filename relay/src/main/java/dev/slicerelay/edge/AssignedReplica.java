@@ -85,6 +85,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE}. */
     public Position openCheckpoint() {
         eraser = new RowEraser();
+        policy = null;
         return openStore(AssignedStore::open);
     }
 
@@ -143,6 +144,18 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
                 commitUpdate(openUpdate(), commit);
                 discardUpdate();
             }
+            case FeedRecord.EmptyBatches batches ->
+                batches.positions().forEach(position -> {
+                    checkTarget(position);
+                    commitStore(position, _ -> {});
+                });
+            case FeedRecord.Policy next
+            when next.onlyAddsPauses() -> {
+                // A store that has had no policy has had no confirmation either, and serves nobody.
+                if (policy != null && getPublished() != null) {
+                    setPolicy(policy.withPausesOf(next.policy()));
+                }
+            }
             case FeedRecord.Policy next -> setPolicy(next.policy());
             case FeedRecord.Confirmation confirmation -> {
                 history = confirmation.history() != null ? confirmation.history() : requireNonNull(history);
@@ -190,10 +203,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     private void commitUpdate(StagedUpdate staged, FeedRecord.Commit commit) {
         AssignedStore store = requireStore();
-        if (commit.position().horizon() <= store.getPosition().horizon()) {
-            throw new MalformedDataException(
-                    "an update ends at " + commit.position() + ", and the store is at " + store.getPosition());
-        }
+        checkTarget(commit.position());
         DeliveryPolicy nextPolicy = commit.policy();
         if (getPublished() == null) {
             store.finishLoad();
@@ -228,6 +238,13 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
         });
         if (nextPolicy != null) {
             setPolicy(nextPolicy);
+        }
+    }
+
+    private void checkTarget(Position target) {
+        if (target.horizon() <= requireStore().getPosition().horizon()) {
+            throw new MalformedDataException("an update ends at " + target + ", and the store is at "
+                    + requireStore().getPosition());
         }
     }
 

@@ -6,66 +6,59 @@ import dev.slicerelay.delivery.Link;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.FeedMessage;
 import dev.slicerelay.protocol.Message;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The parent's end of one edge's feed: runs the {@link FeedProducer} on workers, as fast as the link and the edge accept its records.
- * The link's thread owns the state, and a worker owns the producer during a step.
+ * The parent's end of one edge's connection: runs the {@link FeedProducer} on workers, as fast as the link and the edge accept its
+ * records. The link's thread owns the state, and a worker owns the producer during a step.
  */
 final class EdgeSession implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(EdgeSession.class);
 
-    /** What the edge may have received and not yet processed. */
-    static final long MAX_UNCONSUMED_BYTES = 16 << 20;
+    /** How long an unfinished update can continue after its connection has ended. */
+    private static final long RESUME_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
 
-    /** Other messages of the connection wait for at most this much of a large row. */
-    private static final int MAX_MESSAGE_BYTES = 256 << 10;
+    final String edgeName;
 
-    private final String edgeName;
+    private final EdgeHub hub;
+    private final Supplier<Set<String>> officeIds;
     private final Link link;
-    private final Executor workers;
-    private final Function<Subscription, FeedProducer> producerFactory;
-    private final Consumer<EdgeSession> closeHandler;
     private final AtomicBoolean isStepRequested = new AtomicBoolean();
-    private final Deque<byte[]> unsentRecords = new ArrayDeque<>();
 
-    private @Nullable FeedProducer producer;
+    private @Nullable FeedStream stream;
+    private volatile long streamId;
 
-    /** The number of bytes of the first unsent record that have been sent. */
-    private int recordOffset;
+    /** Completes on the link's thread, after the last step's records were added to the stream. */
+    private CompletableFuture<?> step = CompletableFuture.completedFuture(null);
 
-    private long sentBytes;
-    private long consumedBytes;
-    private boolean hasWork;
     private boolean isStepRunning;
-    private boolean isClosed;
+    private boolean isSubscribed;
+    private boolean hasWork;
+    private volatile boolean isClosed;
 
-    EdgeSession(
-            String edgeName,
-            Link link,
-            Executor workers,
-            Function<Subscription, FeedProducer> producerFactory,
-            Consumer<EdgeSession> closeHandler) {
+    EdgeSession(EdgeHub hub, String edgeName, Supplier<Set<String>> officeIds, Link link) {
+        this.hub = hub;
         this.edgeName = edgeName;
+        this.officeIds = officeIds;
         this.link = link;
-        this.workers = workers;
-        this.producerFactory = producerFactory;
-        this.closeHandler = closeHandler;
     }
 
     /** Any thread may call it. */
+    long getStreamId() {
+        return streamId;
+    }
+
+    /** A parent may have thousands of edges for one office each, so only their polls start their steps. Any thread may call it. */
     void requestStep() {
-        if (!isStepRequested.getAndSet(true)) {
+        if (!isClosed && officeIds.get().size() > 1 && !isStepRequested.getAndSet(true)) {
             link.execute(() -> {
                 isStepRequested.set(false);
                 hasWork = true;
@@ -74,19 +67,61 @@ final class EdgeSession implements Link.Listener {
         }
     }
 
+    /** Ends this session in favour of a newer one. Any thread may call it. */
+    CompletableFuture<Optional<FeedStream>> takeStream() {
+        CompletableFuture<Optional<FeedStream>> result = new CompletableFuture<>();
+        link.execute(() -> {
+            isClosed = true;
+            link.close();
+            runAfterStep(() -> result.complete(removeStream()));
+        });
+        return result;
+    }
+
+    /** Any thread may call it. */
+    void releaseIfClosed() {
+        if (isClosed) {
+            link.execute(() -> runAfterStep(this::releaseStream));
+        }
+    }
+
     @Override
     public void onMessage(Message message) {
-        if (message instanceof FeedMessage.Subscribe subscribe && producer == null) {
-            producer = producerFactory.apply(Subscription.decodeState(subscribe.state()));
-            hasWork = true;
-        } else if (message instanceof FeedMessage.Poll poll && producer != null) {
-            producer.addPoll(poll.sentNanos());
+        if (message instanceof FeedMessage.Subscribe subscribe && !isSubscribed) {
+            isSubscribed = true;
+            Subscription subscription = Subscription.decodeState(subscribe.state());
+            var _ = hub.takeStream(edgeName, subscribe.streamId())
+                    .thenAccept(previous ->
+                            link.execute(() -> startStream(previous, subscribe.consumedBytes(), subscription)));
+        } else if (message instanceof FeedMessage.Poll poll && stream != null) {
+            stream.producer.addPoll(poll.sentNanos());
+            stream.acknowledgeBytes(poll.consumedBytes());
             // A parent that has lost its own source reports no progress, and its edge's offices may still change.
             hasWork = true;
-            consumedBytes = poll.consumedBytes();
-        } else {
+            continueFeed();
+        } else if (!isClosed) {
             throw new MalformedDataException("unexpected " + message.getClass().getSimpleName() + " from an edge");
         }
+    }
+
+    private void startStream(Optional<FeedStream> previous, long consumedBytes, Subscription subscription) {
+        boolean continues = previous.isPresent()
+                && previous.get().producer.canContinue(officeIds)
+                && previous.get().tryRewind(consumedBytes);
+        if (!continues) {
+            previous.ifPresent(FeedStream::close);
+        }
+        FeedStream started = continues ? previous.orElseThrow() : hub.createStream(edgeName, subscription);
+        if (isClosed) {
+            started.close();
+            return;
+        }
+        started.producer.setOfficeIds(officeIds);
+        stream = started;
+        streamId = started.id;
+        link.send(new FeedMessage.StreamStart(started.id));
+        link.flush();
+        hasWork = true;
         continueFeed();
     }
 
@@ -97,71 +132,74 @@ final class EdgeSession implements Link.Listener {
 
     @Override
     public void onClosed() {
-        link.execute(this::endSession);
+        link.execute(() -> {
+            if (!isClosed) {
+                isClosed = true;
+                runAfterStep(this::suspendStream);
+            }
+        });
     }
 
     private void continueFeed() {
-        FeedProducer current = producer;
+        FeedStream current = stream;
         if (isClosed || current == null) {
             return;
         }
-        sendRecords();
-        if (hasWork && !isStepRunning && unsentRecords.isEmpty()) {
+        current.sendData(link);
+        if (hasWork && !isStepRunning && !current.hasUnsentData()) {
             hasWork = false;
             isStepRunning = true;
-            var _ = CompletableFuture.supplyAsync(current::runStep, workers)
-                    .whenCompleteAsync((step, failure) -> finishStep(current, step, failure), link);
+            step = CompletableFuture.supplyAsync(current.producer::runStep, hub.workers)
+                    .handleAsync(
+                            (result, failure) -> {
+                                finishStep(current, result, failure);
+                                return null;
+                            },
+                            link);
         }
     }
 
-    private void sendRecords() {
-        long previousBytes = sentBytes;
-        while (!unsentRecords.isEmpty() && link.isWritable() && sentBytes - consumedBytes < MAX_UNCONSUMED_BYTES) {
-            byte[] record = unsentRecords.element();
-            int end = recordOffset + Math.min(MAX_MESSAGE_BYTES, record.length - recordOffset);
-            link.send(new FeedMessage.Data(
-                    end - recordOffset == record.length ? record : Arrays.copyOfRange(record, recordOffset, end),
-                    end == record.length));
-            sentBytes += (long) end - recordOffset;
-            recordOffset = end == record.length ? 0 : end;
-            if (recordOffset == 0) {
-                unsentRecords.remove();
-            }
-        }
-        if (sentBytes > previousBytes) {
-            link.flush();
-        }
-    }
-
-    private void finishStep(FeedProducer current, FeedProducer.@Nullable Step step, @Nullable Throwable failure) {
+    private void finishStep(FeedStream current, FeedProducer.@Nullable Step result, @Nullable Throwable failure) {
         isStepRunning = false;
-        if (isClosed) {
-            current.close();
-        } else if (step != null) {
-            unsentRecords.addAll(step.records());
-            hasWork |= step.hasMore();
-            continueFeed();
+        if (result != null) {
+            result.records().forEach(current::addRecord);
+            hasWork |= result.hasMore();
+            link.execute(this::continueFeed);
+            return;
+        }
+        if (!current.producer.isStoreClosed()) {
+            LOG.warn(
+                    "Closing the connection of edge {}: {}",
+                    edgeName,
+                    String.valueOf(requireNonNull(failure).getCause()));
+            LOG.debug("Cause of the closed connection", failure);
+        }
+        isClosed = true;
+        releaseStream();
+        link.close();
+    }
+
+    /** The session must be closed, so that no other step follows. */
+    private void runAfterStep(Runnable task) {
+        var _ = step.whenComplete((_, _) -> task.run());
+    }
+
+    private void suspendStream() {
+        if (stream != null && stream.hasUnfinishedWork()) {
+            link.schedule(this::releaseStream, RESUME_TIMEOUT_NANOS);
         } else {
-            if (!current.isStoreClosed()) {
-                LOG.warn(
-                        "Closing the connection of edge {}: {}",
-                        edgeName,
-                        String.valueOf(requireNonNull(failure).getCause()));
-                LOG.debug("Cause of the closed connection", failure);
-            }
-            endSession();
-            link.close();
+            releaseStream();
         }
     }
 
-    private void endSession() {
-        if (!isClosed) {
-            isClosed = true;
-            unsentRecords.clear();
-            closeHandler.accept(this);
-            if (producer != null && !isStepRunning) {
-                producer.close();
-            }
-        }
+    private void releaseStream() {
+        removeStream().ifPresent(FeedStream::close);
+    }
+
+    private Optional<FeedStream> removeStream() {
+        Optional<FeedStream> removed = Optional.ofNullable(stream);
+        stream = null;
+        hub.removeSession(this);
+        return removed;
     }
 }

@@ -9,6 +9,7 @@ import dev.slicerelay.closure.AssignedOffices;
 import dev.slicerelay.edge.FeedRecord.Begin;
 import dev.slicerelay.edge.FeedRecord.Commit;
 import dev.slicerelay.edge.FeedRecord.Confirmation;
+import dev.slicerelay.edge.FeedRecord.EmptyBatches;
 import dev.slicerelay.edge.FeedRecord.KeyChanges;
 import dev.slicerelay.edge.FeedRecord.Policy;
 import dev.slicerelay.edge.FeedRecord.RowKind;
@@ -45,6 +46,7 @@ final class FeedCodec {
     private static final int COMMIT = 4;
     private static final int POLICY = 5;
     private static final int CONFIRMATION = 6;
+    private static final int EMPTY_BATCHES = 7;
 
     private static final ObjectMapper MAPPER =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -72,9 +74,11 @@ final class FeedCodec {
                 writeOptional(commit.offices(), output, offices -> offices.writeTo(output));
                 writeOptional(commit.policy(), output, policy -> writeJson(policy, output));
             }
+            case EmptyBatches batches -> writeEmptyBatches(batches, output);
             case Policy policy -> {
                 output.writeByte(POLICY);
                 writeJson(policy.policy(), output);
+                output.writeBoolean(policy.onlyAddsPauses());
             }
             case Confirmation confirmation -> {
                 output.writeByte(CONFIRMATION);
@@ -102,7 +106,8 @@ final class FeedCodec {
                         readPosition(input),
                         input.readBoolean() ? AssignedOffices.readFrom(input) : null,
                         input.readBoolean() ? readJson(input, DeliveryPolicy.class) : null);
-            case POLICY -> new Policy(readJson(input, DeliveryPolicy.class));
+            case EMPTY_BATCHES -> readEmptyBatches(input);
+            case POLICY -> new Policy(readJson(input, DeliveryPolicy.class), input.readBoolean());
             case CONFIRMATION ->
                 new Confirmation(input.readSigned(), input.readBoolean() ? readJson(input, History.class) : null);
             default -> throw new MalformedDataException("unknown feed record type " + type);
@@ -111,6 +116,31 @@ final class FeedCodec {
             throw new MalformedDataException("trailing bytes after a feed record of type " + type);
         }
         return record;
+    }
+
+    /** Each position is written as its difference from the previous one. */
+    private static void writeEmptyBatches(EmptyBatches batches, ByteWriter output) {
+        output.writeByte(EMPTY_BATCHES);
+        output.writeVarint(batches.positions().size());
+        Position previous = Position.NONE;
+        for (Position position : batches.positions()) {
+            output.writeSigned(position.epoch() - previous.epoch());
+            output.writeSigned(position.horizon() - previous.horizon());
+            output.writeSigned(position.createdMicros() - previous.createdMicros());
+            previous = position;
+        }
+    }
+
+    private static EmptyBatches readEmptyBatches(ByteReader input) {
+        List<Position> positions = new ArrayList<>();
+        for (int remaining = input.readLength(); remaining > 0; remaining--) {
+            Position previous = positions.isEmpty() ? Position.NONE : positions.getLast();
+            positions.add(new Position(
+                    previous.epoch() + input.readSigned(),
+                    previous.horizon() + input.readSigned(),
+                    previous.createdMicros() + input.readSigned()));
+        }
+        return new EmptyBatches(positions);
     }
 
     private static void writeRows(Rows rows, Schema schema, ByteWriter output) {

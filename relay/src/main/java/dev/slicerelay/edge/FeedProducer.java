@@ -7,6 +7,7 @@ import dev.slicerelay.capture.History;
 import dev.slicerelay.closure.AssignedOffices;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.keys.KeyChange;
+import dev.slicerelay.keys.KeyLog;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.model.Position;
@@ -41,6 +42,7 @@ final class FeedProducer implements AutoCloseable {
     private static final int MAX_STEP_BYTES = 256 << 10;
     private static final int MAX_STEP_LENGTH = 64;
     private static final int MAX_POLL_COUNT = 128;
+    private static final int MAX_EMPTY_BATCH_COUNT = 1024;
 
     /** A parent that has not been confirmed for this long starts no rebuild, as an edge starts no first load. */
     private static final long MAX_CONFIRMATION_AGE_NANOS =
@@ -54,7 +56,7 @@ final class FeedProducer implements AutoCloseable {
 
     private final String edgeName;
     private final StoreReplica<?> replica;
-    private final Supplier<Set<String>> officeIds;
+
     private final LongSupplier nanoClock;
     private final Subscription subscription;
     private final long connectedNanos;
@@ -65,11 +67,16 @@ final class FeedProducer implements AutoCloseable {
 
     private final List<byte[]> records = new ArrayList<>();
     private long stepBytes;
+    private Supplier<Set<String>> officeIds = Set::of;
 
     /** Null until the parent has judged the subscription. */
     private @Nullable SchemaStream stream;
 
     private @Nullable DeliveryPolicy sentPolicy;
+
+    /** The edge has the pauses of this policy, which was the parent's latest. */
+    private @Nullable DeliveryPolicy latestPolicy;
+
     private @Nullable History sentHistory;
     private OptionalLong horizonWaitNanos = OptionalLong.empty();
 
@@ -78,18 +85,27 @@ final class FeedProducer implements AutoCloseable {
     /** The records of one step. {@code hasMore} is false if the next step has no work until the parent advances. */
     record Step(List<byte[]> records, boolean hasMore) {}
 
-    FeedProducer(
-            String edgeName,
-            StoreReplica<?> replica,
-            Supplier<Set<String>> officeIds,
-            LongSupplier nanoClock,
-            Subscription subscription) {
+    FeedProducer(String edgeName, StoreReplica<?> replica, LongSupplier nanoClock, Subscription subscription) {
         this.edgeName = edgeName;
         this.replica = replica;
-        this.officeIds = officeIds;
+
         this.nanoClock = nanoClock;
         this.subscription = subscription;
         connectedNanos = nanoClock.getAsLong();
+    }
+
+    /** Each connection has its own supplier. No step may be running. */
+    void setOfficeIds(Supplier<Set<String>> supplier) {
+        officeIds = supplier;
+    }
+
+    /** The previous supplier may have missed a change, during the step that ran when its connection ended. */
+    boolean canContinue(Supplier<Set<String>> supplier) {
+        return !isStoreClosed() && officeIds.get().equals(supplier.get());
+    }
+
+    boolean isInUpdate() {
+        return stream != null && stream.update != null;
     }
 
     /** A poll that finds the queue full stays unanswered. */
@@ -218,6 +234,7 @@ final class FeedProducer implements AutoCloseable {
             if (current == null) {
                 return startUpdate();
             }
+            addPauses(current.getScope());
             Position target = current.findTarget();
             if (rows.isFull() || (target != null && !rows.isEmpty())) {
                 addRecord(rows.pollRecord());
@@ -227,6 +244,16 @@ final class FeedProducer implements AutoCloseable {
                 commitUpdate(current, target);
             }
             return true;
+        }
+
+        /** An update may take long, and the edge's offices may be loading meanwhile. */
+        private void addPauses(Scope scope) {
+            DeliveryPolicy latest = parent.findPolicy(Long.MAX_VALUE);
+            if (latest != null && !latest.equals(latestPolicy)) {
+                latestPolicy = latest;
+                sentPolicy = null;
+                addRecord(new FeedRecord.Policy(scope.restrictPolicy(latest), true));
+            }
         }
 
         private boolean startUpdate() {
@@ -243,18 +270,50 @@ final class FeedProducer implements AutoCloseable {
             if (next != null) {
                 checkSlots(next.getChanges());
             }
+            DeliveryPolicy latest = parent.findPolicy(Long.MAX_VALUE);
             DeliveryPolicy policy = parent.findPolicy(edge.position().horizon());
             Scope scope = edge.scope();
             if (policy == null || !scope.matchesOffices(officeIds.get())) {
                 throw new ParentStore.ObsoleteUpdateException("the edge's offices have changed");
             }
+            latestPolicy = latest;
             if (!policy.equals(sentPolicy)) {
                 sentPolicy = policy;
-                addRecord(new FeedRecord.Policy(scope.restrictPolicy(policy)));
+                addRecord(new FeedRecord.Policy(scope.restrictPolicy(policy), false));
             }
             confirmPolls();
-            update = next == null ? null : new BatchUpdate(parent, scope, start, next);
-            return update != null;
+            if (next != null && !trySkipBatches(start.getBatch(), policy)) {
+                update = new BatchUpdate(parent, scope, start, next);
+            }
+            return next != null;
+        }
+
+        /** Sends the batches after {@code start} that have {@code policy} and do not concern the edge, or returns false if there is none. */
+        private boolean trySkipBatches(Batch start, DeliveryPolicy policy) {
+            KeyLog keyLog = parent.getLedger().getKeyLog();
+            if (keyLog.hasChanges(start.getPosition().horizon())) {
+                return false;
+            }
+            List<Position> positions = new ArrayList<>();
+            Batch last = start;
+            for (Batch batch = start.getNext();
+                    batch != null
+                            && positions.size() < MAX_EMPTY_BATCH_COUNT
+                            && !edge.scope().mayHaveChanges(batch.getChanges())
+                            && policy.equals(
+                                    parent.findPolicy(last.getPosition().horizon()));
+                    batch = batch.getNext()) {
+                positions.add(batch.getPosition());
+                last = batch;
+            }
+            parent.checkSchema();
+            // The loop may have reached a batch that was committed after the first check.
+            if (positions.isEmpty() || keyLog.hasChanges(start.getPosition().horizon())) {
+                return false;
+            }
+            addRecord(new FeedRecord.EmptyBatches(positions));
+            finishUpdate(last.getPosition(), edge.scope());
+            return true;
         }
 
         private boolean startTransfer() {
@@ -282,7 +341,8 @@ final class FeedProducer implements AutoCloseable {
         }
 
         private boolean tryBeginTransfer(EdgeState from) {
-            StateTransfer transfer = new StateTransfer(parent, officeIds, from.scope(), from.position(), lostKeys);
+            StateTransfer transfer =
+                    new StateTransfer(parent, () -> officeIds.get(), from.scope(), from.position(), lostKeys);
             update = transfer;
             if (!transfer.tryStart()) {
                 close();
@@ -332,6 +392,10 @@ final class FeedProducer implements AutoCloseable {
             boolean sendsOffices =
                     !scope.equals(edge.scope()) || edge.position().equals(Position.NONE);
             addRecord(new FeedRecord.Commit(target, sendsOffices ? scope.getOffices() : null, policy));
+            finishUpdate(target, scope);
+        }
+
+        private void finishUpdate(Position target, Scope scope) {
             edge = new EdgeState(target, schemaHash, scope);
             lostKeys.onCommit(target);
             BatchWindow.Pin next = parent.getLedger().pinHorizon(target.horizon());

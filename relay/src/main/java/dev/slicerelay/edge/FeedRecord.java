@@ -36,8 +36,11 @@ sealed interface FeedRecord {
             @Nullable AssignedOffices offices,
             @Nullable DeliveryPolicy policy) implements FeedRecord {}
 
-    /** Comes between updates, and applies to the later ones. */
-    record Policy(DeliveryPolicy policy) implements FeedRecord {}
+    /** Comes between updates, and commits consecutive batches that change nothing for the edge. */
+    record EmptyBatches(List<Position> positions) implements FeedRecord {}
+
+    /** Comes between updates, and applies to the later ones. Within an update, it {@code onlyAddsPauses}. */
+    record Policy(DeliveryPolicy policy, boolean onlyAddsPauses) implements FeedRecord {}
 
     /**
      * States, between updates, that the edge has every commit that preceded the poll that it sent at {@code pollNanos}.

@@ -27,9 +27,14 @@ public final class ParentFeed {
     private final Executor writer;
     private final LongSupplier nanoClock;
 
+    /** Of the stream. Only the writer changes it. */
+    private final AtomicLong consumedBytes = new AtomicLong();
+
     // The writer owns these.
     private @Nullable Connection current;
     private long retryNanos;
+    private long streamId;
+    private ByteWriter recordParts = new ByteWriter();
 
     /** {@code writer} runs tasks in order, on the thread that owns {@code replica}. */
     public ParentFeed(AssignedReplica replica, Executor writer, LongSupplier nanoClock) {
@@ -70,7 +75,7 @@ public final class ParentFeed {
     }
 
     private void discardStore() {
-        replica.discardUpdate();
+        startStream(0);
         replica.close();
         if (current != null) {
             current.link.execute(current.link::close);
@@ -78,14 +83,33 @@ public final class ParentFeed {
         }
     }
 
+    private void startStream(long id) {
+        if (id != streamId) {
+            replica.discardUpdate();
+            recordParts = new ByteWriter();
+            consumedBytes.set(0);
+        }
+        streamId = id;
+    }
+
+    private void consumeData(FeedMessage.Data data) {
+        consumedBytes.addAndGet(data.bytes().length);
+        if (data.last() && recordParts.size() == 0) {
+            replica.applyRecord(data.bytes());
+            return;
+        }
+        recordParts.writeRaw(data.bytes(), 0, data.bytes().length);
+        if (data.last()) {
+            byte[] record = recordParts.toByteArray();
+            recordParts = new ByteWriter();
+            replica.applyRecord(record);
+        }
+    }
+
     private final class Connection implements Link.Listener {
         private final Link link;
-        private final AtomicLong consumedBytes = new AtomicLong();
 
-        // The writer owns this.
-        private ByteWriter recordParts = new ByteWriter();
-
-        // The link's thread owns this.
+        /** The link's thread owns it. */
         private boolean isClosed;
 
         Connection(Link link) {
@@ -94,70 +118,56 @@ public final class ParentFeed {
 
         void subscribe() {
             current = this;
-            replica.discardUpdate();
-            FeedMessage.Subscribe message =
-                    new FeedMessage.Subscribe(replica.createSubscription().encodeState());
+            FeedMessage.Subscribe message = new FeedMessage.Subscribe(
+                    replica.createSubscription().encodeState(), streamId, consumedBytes.get());
             long delayNanos = Math.max(0, retryNanos - nanoClock.getAsLong());
-            link.execute(() -> link.schedule(
-                    () -> {
-                        link.send(message);
-                        sendPoll();
-                    },
-                    delayNanos));
+            link.execute(() -> link.schedule(() -> sendMessage(message), delayNanos));
+        }
+
+        private void sendMessage(Message message) {
+            link.send(message);
+            link.flush();
         }
 
         private void sendPoll() {
-            if (isClosed) {
-                return;
+            if (!isClosed) {
+                if (link.isWritable()) {
+                    sendMessage(new FeedMessage.Poll(nanoClock.getAsLong(), consumedBytes.get()));
+                }
+                link.schedule(this::sendPoll, POLL_INTERVAL_NANOS);
             }
-            if (link.isWritable()) {
-                link.send(new FeedMessage.Poll(nanoClock.getAsLong(), consumedBytes.get()));
-            }
-            link.flush();
-            link.schedule(this::sendPoll, POLL_INTERVAL_NANOS);
         }
 
         @Override
         public void onMessage(Message message) {
             if (message instanceof FeedMessage.Data data) {
-                writer.execute(() -> consumeData(data));
+                executeIfCurrent(() -> consumeData(data));
+            } else if (message instanceof FeedMessage.StreamStart start) {
+                executeIfCurrent(() -> {
+                    startStream(start.streamId());
+                    link.execute(this::sendPoll);
+                });
             } else {
                 throw new MalformedDataException(
                         "unexpected " + message.getClass().getSimpleName() + " from the parent");
             }
         }
 
-        private void consumeData(FeedMessage.Data data) {
-            if (!equals(current)) {
-                return;
-            }
-            runWrite(() -> {
-                if (data.last() && recordParts.size() == 0) {
-                    replica.applyRecord(data.bytes());
-                    return;
-                }
-                recordParts.writeRaw(data.bytes(), 0, data.bytes().length);
-                if (data.last()) {
-                    byte[] record = recordParts.toByteArray();
-                    recordParts = new ByteWriter();
-                    replica.applyRecord(record);
+        private void executeIfCurrent(Runnable write) {
+            writer.execute(() -> {
+                if (equals(current)) {
+                    runWrite(write);
                 }
             });
-            consumedBytes.addAndGet(data.bytes().length);
         }
 
         @Override
         public void onWritable() {}
 
+        /** An unfinished update stays, because the next connection may continue its stream. */
         @Override
         public void onClosed() {
             isClosed = true;
-            writer.execute(() -> {
-                if (equals(current)) {
-                    current = null;
-                    replica.discardUpdate();
-                }
-            });
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.slicerelay.edge;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.closure.AssignedOffices;
+import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.closure.TableStore;
 import dev.slicerelay.protocol.DeviceId;
@@ -136,6 +137,14 @@ final class Scope {
         int target = offices.getAllSlots().getOrDefault(id, Slices.NOT_FOUND);
         return store.servesOffice(id)
                 && (slot == null ? target == Slices.NOT_FOUND : target >= 0 && mapping.findTarget(slot) == target);
+    }
+
+    /** Returns false only if the batch changes nothing for these offices. It reads masks only for a single office. */
+    boolean mayHaveChanges(ChangeSet changes) {
+        BitSet slots = mapping.getSlots();
+        return changes.getToggledSlots().length > 0
+                || (changes.size() > 0
+                        && (offices.getSlots().size() > 1 || changes.countEntries(slots.nextSetBit(0)) > 0));
     }
 
     /** Returns {@code policy} without the pauses of other offices. */

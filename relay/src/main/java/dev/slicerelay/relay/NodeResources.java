@@ -64,6 +64,7 @@ final class NodeResources implements AutoCloseable {
         return new EdgeHub(
                 replica,
                 System::nanoTime,
+                new SecureRandom(),
                 createExecutor("edge", Math.max(2, Runtime.getRuntime().availableProcessors())));
     }
 

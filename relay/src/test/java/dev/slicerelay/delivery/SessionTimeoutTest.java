@@ -93,6 +93,32 @@ class SessionTimeoutTest {
         store.close();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        // The office's epoch and horizon, the seconds since the last confirmation, and whether it is admitted.
+        "1, 1, 3600, true",
+        "1, 2, 3600, true",
+        "1, 3, 5, false",
+        "2, 1, 5, false",
+        "0, 0, 5, true",
+        "0, 0, 16, false"
+    })
+    void edgeWithoutRelaysAdmitsOnlyOfficesThatItCannotMoveBack(
+            long epoch, long horizon, int seconds, boolean isAdmitted) {
+        hub.allowUnconfirmedAdmission();
+        nowNanos += Duration.ofSeconds(seconds).toNanos();
+        OfficeReport report = new OfficeReport(new Position(epoch, horizon, horizon), 0, 0, 0, 0, List.of(), false, "");
+        ScriptedLink link =
+                new ScriptedLink(new Message.Hello("1", new byte[0], report, SchemaCodec.hashSchema(SCHEMA), 0, 0));
+        link.confirmsRelay = false;
+        link.runFor(Duration.ofSeconds(1));
+
+        assertThat(link.listMessages(Message.Welcome.class)).hasSize(isAdmitted ? 1 : 0);
+        assertThat(link.listMessages(Message.Rejection.class))
+                .extracting(Message.Rejection::reason)
+                .isEqualTo(isAdmitted ? List.of() : List.of(Message.Rejection.Reason.UNAVAILABLE));
+    }
+
     @Test
     void sessionLastsWhileOfficeReadsLargeChunk() {
         ScriptedLink link = connectOffice(START, 0, 0, "");

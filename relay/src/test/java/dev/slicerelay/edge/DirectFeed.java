@@ -41,7 +41,7 @@ public final class DirectFeed implements AutoCloseable {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<Runnable> timers = new ArrayList<>();
     private final EdgeHub edgeHub;
-    private final ParentFeed feed;
+    private ParentFeed feed;
     private Set<String> officeIds = Set.of();
     private Consumer<FeedMessage.Data> dataListener = _ -> {};
     private @Nullable End edgeEnd;
@@ -53,8 +53,12 @@ public final class DirectFeed implements AutoCloseable {
     public DirectFeed(Path directory) {
         parent = new Replica(directory.resolve("parent"), createHub(), createOptions(), Duration.ofDays(1));
         edge = new AssignedReplica(directory.resolve("edge"), createHub(), createOptions(), Duration.ofDays(1));
-        edgeHub = new EdgeHub(parent, () -> clockNanos, task -> tasks.add(() -> parentNanos += measureNanos(task)));
-        feed = new ParentFeed(edge, task -> tasks.add(() -> edgeNanos += measureNanos(task)), () -> clockNanos);
+        edgeHub = new EdgeHub(
+                parent,
+                () -> clockNanos,
+                new SplittableRandom(1),
+                task -> tasks.add(() -> parentNanos += measureNanos(task)));
+        feed = createFeed();
     }
 
     private static long measureNanos(Runnable task) {
@@ -149,6 +153,22 @@ public final class DirectFeed implements AutoCloseable {
         near.listener = feed.openConnection(near);
         far.listener = edgeHub.openSession("edge", () -> officeIds, far);
         edgeEnd = near;
+    }
+
+    /** Disconnects the edge, and makes it forget its stream, as a new process does. It opens its checkpoint unless it {@code wipes}. */
+    public void restartEdge(boolean wipes) {
+        disconnect();
+        runTasks(Long.MAX_VALUE);
+        if (wipes) {
+            edge.close();
+        } else {
+            edge.openCheckpoint();
+        }
+        feed = createFeed();
+    }
+
+    private ParentFeed createFeed() {
+        return new ParentFeed(edge, task -> tasks.add(() -> edgeNanos += measureNanos(task)), () -> clockNanos);
     }
 
     public void disconnect() {

@@ -12,6 +12,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
@@ -32,6 +33,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
@@ -187,7 +189,7 @@ class FeedTest {
         feed.parent.upsertRow(ITEM, 0, createItem(2, 2));
         feed.parent.deleteRow(ITEM, 0, encodeRow(3));
         feed.commitBatch();
-        assertThat(feed.edge.openCheckpoint().horizon()).isOne();
+        feed.restartEdge(false);
 
         feed.connect();
         commitAndCheck();
@@ -210,7 +212,7 @@ class FeedTest {
         feed.commitBatch();
         disconnectBeyondTheWindow();
         if (seed > 1) {
-            feed.edge.close();
+            feed.restartEdge(true);
         }
         feed.connect();
         for (int step = 0; step < 120; step++) {
@@ -237,8 +239,67 @@ class FeedTest {
     }
 
     @Test
+    void continuesAFirstCopyOnEachNewConnection() {
+        IntStream.range(0, 600)
+                .forEach(id -> feed.parent.upsertRow(ITEM, 0, encodeRow(id, 1, createValue(id, 10_000))));
+        feed.restartEdge(true);
+        feed.commitBatch();
+        records.clear();
+        int connectionCount = 0;
+        for (; feed.edge.getPublished() == null; connectionCount++) {
+            feed.connect();
+            for (long start = feed.getReceivedBytes();
+                    feed.getReceivedBytes() < start + 500_000 && feed.edge.getPublished() == null; ) {
+                assertThat(feed.runTasks(1) && feed.edge.getPublished() == null)
+                        .as("the feed has stalled")
+                        .isFalse();
+            }
+        }
+        FeedPropertyTest.checkEdge(feed);
+        assertThat(connectionCount).isGreaterThan(5);
+        assertThat(streamRecords(FeedRecord.Begin.class)).hasSize(1);
+    }
+
+    @Test
+    void passesOnAPauseDuringAnUpdate() {
+        IntStream.range(0, 600)
+                .forEach(id -> feed.parent.upsertRow(ITEM, 0, encodeRow(id, 1, createValue(id, 10_000))));
+        feed.commitBatch();
+        while (countItemImages() == 0) {
+            feed.runTasks(1);
+        }
+        feed.parent.applyPolicy(DeliveryPolicy.ALL_PAUSED);
+        feed.awaitEdge();
+
+        assertThat(records.stream().takeWhile(record -> !(record instanceof FeedRecord.Commit)))
+                .contains(new FeedRecord.Policy(DeliveryPolicy.ALL_PAUSED, true));
+    }
+
+    @Test
+    void batchesOfOtherOfficesCostAnOfficesEdgeAFewBytesEach() {
+        feed.setOffices(List.of("1"));
+        commitAndCheck();
+        long startBytes = feed.getReceivedBytes();
+        long startHorizon = feed.getEdgeStore().getPosition().horizon();
+        for (int id = 0; id < 100; id++) {
+            feed.parent.upsertRow(ITEM, 0, createItem(ITEM_COUNT + id, 2));
+            feed.commitBatch();
+            feed.runTasks(Long.MAX_VALUE);
+        }
+        commitAndCheck();
+
+        assertThat(feed.getReceivedBytes() - startBytes).isLessThan(800);
+        assertThat(streamRecords(FeedRecord.EmptyBatches.class)
+                        .flatMap(batches -> batches.positions().stream())
+                        .map(Position::horizon))
+                .containsExactlyElementsOf(LongStream.rangeClosed(startHorizon + 1, startHorizon + 101)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
     void sendsARowLargerThanTheCreditInParts() {
-        feed.parent.upsertRow(ITEM, 0, encodeRow(0, 1, createValue(-1, (int) EdgeSession.MAX_UNCONSUMED_BYTES + 1000)));
+        feed.parent.upsertRow(ITEM, 0, encodeRow(0, 1, createValue(-1, (int) FeedStream.MAX_UNCONSUMED_BYTES + 1000)));
         feed.parent.upsertRow(ITEM, 0, encodeRow(1, 1, createValue(-2, 10)));
         commitAndCheck();
     }
@@ -256,6 +317,8 @@ class FeedTest {
         assertThat(records.stream().flatMap(record -> switch (record) {
                     case FeedRecord.Policy next ->
                         Stream.of("pause " + next.policy().offices().keySet());
+                    case FeedRecord.EmptyBatches batches ->
+                        batches.positions().stream().map(position -> "commit " + position.horizon());
                     case FeedRecord.Commit commit ->
                         Stream.of("commit " + commit.position().horizon());
                     default -> Stream.<String>empty();
@@ -328,7 +391,7 @@ class FeedTest {
         commitAndCheck();
         if (restarts) {
             feed.edge.writeCheckpoint();
-            feed.edge.openCheckpoint();
+            feed.restartEdge(false);
             feed.connect();
         }
         for (int second = 0; second < 100 && feed.getEdgeStore().getUnerasedHorizon() > 0; second++) {
@@ -369,7 +432,7 @@ class FeedTest {
         feed.runTasks(Long.MAX_VALUE);
         feed.advanceClock(Duration.ofSeconds(1));
         feed.runTasks(Long.MAX_VALUE);
-        encodedRecords.add(FeedCodec.encodeRecord(new FeedRecord.Policy(DeliveryPolicy.ALL_PAUSED), SCHEMA));
+        encodedRecords.add(FeedCodec.encodeRecord(new FeedRecord.Policy(DeliveryPolicy.ALL_PAUSED, false), SCHEMA));
         assertThat(records.stream().<Class<?>>map(Object::getClass))
                 .contains(
                         FeedRecord.Begin.class,
@@ -377,6 +440,7 @@ class FeedTest {
                         FeedRecord.KeyChanges.class,
                         FeedRecord.Confirmation.class);
 
+        encodedRecords.add(FeedCodec.encodeRecord(new FeedRecord.EmptyBatches(List.of(new Position(1, 2, 3))), SCHEMA));
         Random random = new Random(1);
         encodedRecords.forEach(
                 bytes -> fuzzDecoder(random, bytes, mutated -> FeedCodec.decodeRecord(mutated, () -> SCHEMA)));

@@ -50,6 +50,7 @@ enum CoveragePoint {
     // Only runs with edges reach the points from here on.
     EDGE_REBUILT,
     EDGE_CAUGHT_UP,
+    EDGE_STREAM_CONTINUED,
     EDGE_REPLACED_TABLE,
     EDGE_GAINED_ROW_BY_KEY,
     EDGE_REOPENED_CHECKPOINT,

@@ -27,7 +27,7 @@ final class FeedConnection implements FeedInspector.Listener {
     private final int openedRebuildCount;
     private final End edgeEnd;
     private final End parentEnd;
-    private @Nullable FeedInspector inspector;
+    private FeedMessage.@Nullable Subscribe subscription;
 
     FeedConnection(Environment environment, SimulatedEdge edge, ParentFeed feed, SimulatedNode parent) {
         this.environment = environment;
@@ -60,15 +60,20 @@ final class FeedConnection implements FeedInspector.Listener {
     }
 
     private void inspectMessage(Message message) {
-        if (message instanceof FeedMessage.Subscribe) {
+        if (message instanceof FeedMessage.Subscribe subscribe) {
+            subscription = subscribe;
+        } else if (message instanceof FeedMessage.StreamStart start
+                && start.streamId() == requireNonNull(subscription).streamId()) {
+            environment.recordCoverage(CoveragePoint.EDGE_STREAM_CONTINUED);
+        } else if (message instanceof FeedMessage.StreamStart) {
             StoreReplica.Published<?> published = edge.getInstance().replica().getPublished();
-            inspector = new FeedInspector(
+            edge.inspector = new FeedInspector(
                     published == null
                             ? OfficeState.EMPTY.schema()
                             : published.ledger().getSchema(),
                     this);
         } else if (message instanceof FeedMessage.Data data) {
-            requireNonNull(inspector).inspectData(data);
+            requireNonNull(edge.inspector).inspectData(data);
         }
     }
 
@@ -179,7 +184,8 @@ final class FeedConnection implements FeedInspector.Listener {
 
         @Override
         public void close() {
-            if (equals(parentEnd)) {
+            // A newer connection of the edge may have taken the stream.
+            if (equals(parentEnd) && isOpenAtEdge()) {
                 // A future would catch the failure of an assertion here.
                 environment.queue.scheduleAt(0, FeedConnection.this::checkParentClose);
             }

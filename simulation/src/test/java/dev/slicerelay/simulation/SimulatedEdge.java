@@ -6,6 +6,7 @@ import dev.slicerelay.closure.AssignedStore;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.edge.AssignedReplica;
 import dev.slicerelay.edge.EdgeHub;
+import dev.slicerelay.edge.FeedInspector;
 import dev.slicerelay.edge.ParentFeed;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 /** The production {@link ParentFeed}, {@link AssignedReplica} and {@link DeliveryHub}. Its store is checked after every commit. */
 final class SimulatedEdge extends SimulatedNode {
     final ModelRegions.ModelScope scope;
+
+    /** Decodes the edge's present stream, which may span connections. */
+    @Nullable
+    FeedInspector inspector;
 
     private final ModelSource source;
     private final List<? extends SimulatedNode> parents;

@@ -97,7 +97,7 @@ abstract sealed class SimulatedNode permits SimulatedRelay, SimulatedEdge {
 
     /** It draws no random number until an edge connects. */
     EdgeHub createEdgeHub(SimulatedProcess process, StoreReplica<?> replica) {
-        return new EdgeHub(replica, environment.queue::getNanos, process.createPool(100));
+        return new EdgeHub(replica, environment.queue::getNanos, environment.random, process.createPool(100));
     }
 
     private record Observer(Executor sourceWriter) implements SessionObserver {

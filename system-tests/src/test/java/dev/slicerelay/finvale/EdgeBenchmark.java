@@ -85,9 +85,7 @@ public final class EdgeBenchmark {
                 .filter(office -> getRegion(office) == region)
                 .mapToObj(Integer::toString)
                 .toList();
-        feed.disconnect();
-        feed.runTasks(Long.MAX_VALUE);
-        feed.edge.close();
+        feed.restartEdge(true);
         feed.setOffices(officeIds);
         measurePhase("first copy of region " + region, feed::connect);
         printSizes();

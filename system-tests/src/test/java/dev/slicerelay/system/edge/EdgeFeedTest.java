@@ -1,38 +1,38 @@
 package dev.slicerelay.system.edge;
 
-import java.io.File;
-import java.nio.file.Files;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.stream.IntStream;
-import dev.slicerelay.testkit.FaultWarnings;
-import dev.slicerelay.testkit.TcpProxy;
-import java.nio.file.NoSuchFileException;
-import dev.slicerelay.system.RegionSchema;
-import java.util.Set;
-import dev.slicerelay.testkit.DatabaseKind;
-import dev.slicerelay.testkit.FileTrees;
-import dev.slicerelay.testkit.EdgeProcess;
-import dev.slicerelay.testkit.oracle.SliceOracle;
-import dev.slicerelay.testkit.RelayProcess;
-import dev.slicerelay.system.ClusterFixture;
-import dev.slicerelay.testkit.LocalCluster;
-import java.util.concurrent.Executors;
-import dev.slicerelay.testkit.Polling;
-import dev.slicerelay.testkit.OfficeProcess;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.Office;
+import dev.slicerelay.system.ClusterFixture;
+import dev.slicerelay.system.RegionSchema;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.EdgeProcess;
+import dev.slicerelay.testkit.FaultWarnings;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
+import dev.slicerelay.testkit.TcpProxy;
+import dev.slicerelay.testkit.oracle.SliceOracle;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What edges hold and pass on, while rows, offices, the schema and their own disks change. */
 final class EdgeFeedTest {
@@ -49,8 +49,9 @@ final class EdgeFeedTest {
 
     /** Adds 1.5 MB that do not compress. */
     private void addCustomers(int officeId) {
-        fixture.commitSql("INSERT INTO customer SELECT 1000 + n, " + officeId
-                + ", (SELECT string_agg(md5(n || '.' || part), '') FROM generate_series(1, 300) part) FROM generate_series(1, 300) n");
+        fixture.commitSql(
+                "INSERT INTO customer SELECT 1000 + n, " + officeId
+                        + ", (SELECT string_agg(md5(n || '.' || part), '') FROM generate_series(1, 300) part) FROM generate_series(1, 300) n");
     }
 
     @Test
@@ -60,7 +61,8 @@ final class EdgeFeedTest {
         String southName = createLongName("south");
         String movedName = createLongName("moved");
         String laterName = createLongName("later");
-        fixture.commitSql("INSERT INTO customer VALUES (8, 1, '%s'), (9, 3, '%s'), (10, 2, '%s')".formatted(northName, southName, movedName));
+        fixture.commitSql("INSERT INTO customer VALUES (8, 1, '%s'), (9, 3, '%s'), (10, 2, '%s')"
+                .formatted(northName, southName, movedName));
         EdgeProcess north = edges.startEdge(RegionSchema.NORTH);
         EdgeProcess south = edges.startEdge(RegionSchema.SOUTH);
         for (String officeId : List.of("1", "2", "3")) {
@@ -69,14 +71,17 @@ final class EdgeFeedTest {
         fixture.awaitExactSlices();
 
         for (int step = 0; step < 12; step++) {
-            fixture.commitSql("UPDATE customer SET branch_id = %d, name = 'Gus %d' WHERE id = 7; UPDATE sale SET product_id = %d; DELETE FROM branch_list; INSERT INTO branch_list VALUES (%d, 1), (2, 2)"
-                    .formatted(1 + step % 3, step, 1 + step % 6, 1 + 2 * (step % 2)));
+            fixture.commitSql(
+                    "UPDATE customer SET branch_id = %d, name = 'Gus %d' WHERE id = 7; UPDATE sale SET product_id = %d; DELETE FROM branch_list; INSERT INTO branch_list VALUES (%d, 1), (2, 2)"
+                            .formatted(1 + step % 3, step, 1 + step % 6, 1 + 2 * (step % 2)));
         }
         fixture.awaitExactSlices();
         assertThat(readFiles(north)).contains(northName, movedName).doesNotContain(southName);
         assertThat(readFiles(south)).contains(southName).doesNotContain(northName, movedName);
 
-        fixture.commitSql("UPDATE branch SET region = 'south east' WHERE id = 2; INSERT INTO customer VALUES (11, 2, '%s')".formatted(laterName));
+        fixture.commitSql(
+                "UPDATE branch SET region = 'south east' WHERE id = 2; INSERT INTO customer VALUES (11, 2, '%s')"
+                        .formatted(laterName));
         fixture.awaitExactSlices();
         assertThat(readFiles(north)).doesNotContain(laterName);
         EdgeFixture.awaitLog(north, "Erased the rows");
@@ -129,9 +134,12 @@ final class EdgeFeedTest {
         branchLink.dropConnections();
         edges.awaitOffice("1", "relay", edge.getAddress());
         edge.stop();
-        fixture.commitSql("UPDATE customer SET branch_id = 3 WHERE id = 7; UPDATE customer SET name = 'Changed' WHERE id = 1");
+        fixture.commitSql(
+                "UPDATE customer SET branch_id = 3 WHERE id = 7; UPDATE customer SET name = 'Changed' WHERE id = 1");
         // The edge's position is then only in the new parent's membership log.
-        cluster.waitForOffices(cluster.getOffices().stream().filter(other -> !other.equals(office)).toList());
+        cluster.waitForOffices(cluster.getOffices().stream()
+                .filter(other -> !other.equals(office))
+                .toList());
         second.stop();
         second.start();
         uplink.setTargetPort(second.getPort());
@@ -153,7 +161,8 @@ final class EdgeFeedTest {
         Path backup = cluster.getDirectory().resolve("backup");
         FileTrees.copyTree(edge.getDataDirectory(), backup);
         edge.start();
-        fixture.commitSql("UPDATE customer SET branch_id = 3 WHERE id = 7; UPDATE customer SET branch_id = 3 WHERE id = 3");
+        fixture.commitSql(
+                "UPDATE customer SET branch_id = 3 WHERE id = 7; UPDATE customer SET branch_id = 3 WHERE id = 3");
         fixture.awaitExactSlices();
 
         edge.kill();
@@ -179,29 +188,34 @@ final class EdgeFeedTest {
         OfficeProcess online = edges.startOffice("1", storeEdge.getAddress());
         OfficeProcess offline = cluster.startDevice("1", "till-2", List.of(storeEdge.getAddress()));
         fixture.awaitExactSlices();
-String rules = RegionSchema.formatRules("region") + "  - {table: visit, office_column: branch_id}\n";
-        fixture.commitSql("CREATE TABLE visit (branch_id int, day int); INSERT INTO visit VALUES (1, 1), (1, 1), (1, 2), (3, 3)");
+        String rules = RegionSchema.formatRules("region") + "  - {table: visit, office_column: branch_id}\n";
+        fixture.commitSql(
+                "CREATE TABLE visit (branch_id int, day int); INSERT INTO visit VALUES (1, 1), (1, 1), (1, 2), (3, 3)");
         fixture.installRules(rules);
         awaitTable(online, "visit");
         awaitTable(offline, "visit");
         for (OfficeProcess till : List.of(online, offline)) {
-            till.getDatabase().execute("ALTER TABLE customer ADD note text; UPDATE customer SET note = name;"
-                    + " ALTER TABLE visit ADD note text; UPDATE visit SET note = 'day ' || day");
+            till.getDatabase()
+                    .execute("ALTER TABLE customer ADD note text; UPDATE customer SET note = name;"
+                            + " ALTER TABLE visit ADD note text; UPDATE visit SET note = 'day ' || day");
         }
         offline.stop();
 
         fixture.commitSql("UPDATE customer SET id = 70 WHERE id = 7; UPDATE visit SET day = 5 WHERE day = 2");
         fixture.commitSql("ALTER TABLE customer ADD level int DEFAULT 3; ALTER TABLE product RENAME name TO title");
         awaitRows(online, "SELECT id FROM customer WHERE id = 70", "70");
-        fixture.commitSql("ALTER TABLE sale DROP CONSTRAINT sale_pkey; ALTER TABLE sale ALTER id TYPE text; ALTER TABLE sale ADD PRIMARY KEY (id)");
+        fixture.commitSql(
+                "ALTER TABLE sale DROP CONSTRAINT sale_pkey; ALTER TABLE sale ALTER id TYPE text; ALTER TABLE sale ADD PRIMARY KEY (id)");
         fixture.installRules(rules + "  - {table: product, all_offices: true}\n");
         awaitRows(online, "SELECT count(*) FROM product", "6");
         offline.start();
 
         for (OfficeProcess till : List.of(online, offline)) {
             awaitRows(till, "SELECT count(*) FROM product", "6");
-            assertThat(till.getDatabase().queryRows("SELECT id, note FROM customer ORDER BY id")).containsExactly("1|Ada", "2|Ben", "70|Gus");
-            assertThat(till.getDatabase().queryRows("SELECT day, note FROM visit ORDER BY day")).containsExactly("1|day 1", "1|day 1", "5|day 2");
+            assertThat(till.getDatabase().queryRows("SELECT id, note FROM customer ORDER BY id"))
+                    .containsExactly("1|Ada", "2|Ben", "70|Gus");
+            assertThat(till.getDatabase().queryRows("SELECT day, note FROM visit ORDER BY day"))
+                    .containsExactly("1|day 1", "1|day 1", "5|day 2");
         }
         fixture.awaitExactSlices();
         assertThat(List.of(regionEdge, storeEdge))
@@ -211,9 +225,10 @@ String rules = RegionSchema.formatRules("region") + "  - {table: visit, office_c
     @Test
     void hundredsOfFirstLoadsCrossTheUplinkOnce() {
         int officeCount = 200;
-        fixture.commitSql("INSERT INTO branch SELECT n, 'north' FROM generate_series(100, %d) n;".formatted(99 + officeCount)
-                + " INSERT INTO branch_list SELECT id, 1 FROM branch WHERE id >= 100;"
-                + " UPDATE product SET name = (SELECT string_agg(md5(id || '.' || part), '') FROM generate_series(1, 1000) part)");
+        fixture.commitSql(
+                "INSERT INTO branch SELECT n, 'north' FROM generate_series(100, %d) n;".formatted(99 + officeCount)
+                        + " INSERT INTO branch_list SELECT id, 1 FROM branch WHERE id >= 100;"
+                        + " UPDATE product SET name = (SELECT string_agg(md5(id || '.' || part), '') FROM generate_series(1, 1000) part)");
         cluster.createAllTokens();
         TcpProxy uplink = cluster.startProxy(edges.relay.getPort());
         EdgeProcess edge = cluster.startRegionEdge(RegionSchema.NORTH, List.of(uplink.getAddress()));
@@ -223,12 +238,15 @@ String rules = RegionSchema.formatRules("region") + "  - {table: visit, office_c
         Set<String> loadedIds = ConcurrentHashMap.newKeySet();
         List<Office> offices = new ArrayList<>();
         try {
-            IntStream.range(100, 100 + officeCount).mapToObj(Integer::toString).forEach(id -> offices.add(Office.builder()
-                    .relays(regionNetwork.getAddress())
-                    .tokenFile(cluster.getDirectory().resolve("tokens").resolve(id + ".token"))
-                    .database(cluster.createOfficeDatabase(id, DatabaseKind.SQLITE).getTarget())
-                    .listener(_ -> loadedIds.add(id))
-                    .start()));
+            IntStream.range(100, 100 + officeCount)
+                    .mapToObj(Integer::toString)
+                    .forEach(id -> offices.add(Office.builder()
+                            .relays(regionNetwork.getAddress())
+                            .tokenFile(cluster.getDirectory().resolve("tokens").resolve(id + ".token"))
+                            .database(cluster.createOfficeDatabase(id, DatabaseKind.SQLITE)
+                                    .getTarget())
+                            .listener(_ -> loadedIds.add(id))
+                            .start()));
             Polling.waitUntil("every load", ClusterFixture.TIMEOUT, () -> loadedIds.size() == officeCount);
         } finally {
             try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -238,7 +256,9 @@ String rules = RegionSchema.formatRules("region") + "  - {table: visit, office_c
 
         SliceOracle oracle = fixture.getOracle();
         for (String id : loadedIds) {
-            assertThat(oracle.compareOffice(id, cluster.createOfficeDatabase(id, DatabaseKind.SQLITE)).differences()).isEmpty();
+            assertThat(oracle.compareOffice(id, cluster.createOfficeDatabase(id, DatabaseKind.SQLITE))
+                            .differences())
+                    .isEmpty();
         }
         assertThat(uplink.getDownstreamByteCount()).isLessThan(regionNetwork.getDownstreamByteCount() / 10);
     }
@@ -248,6 +268,9 @@ String rules = RegionSchema.formatRules("region") + "  - {table: visit, office_c
     }
 
     private void awaitRows(OfficeProcess office, String query, String expectedRow) {
-        Polling.waitUntil(office.getName() + " returns " + expectedRow + " for " + query, ClusterFixture.TIMEOUT, () -> office.getDatabase().queryRows(query).equals(List.of(expectedRow)));
+        Polling.waitUntil(
+                office.getName() + " returns " + expectedRow + " for " + query,
+                ClusterFixture.TIMEOUT,
+                () -> office.getDatabase().queryRows(query).equals(List.of(expectedRow)));
     }
 }

@@ -1,19 +1,20 @@
 package dev.slicerelay.system.edge;
 
-import org.junit.jupiter.api.AutoClose;
-import dev.slicerelay.testkit.Database;
-import dev.slicerelay.system.RegionSchema;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.slicerelay.testkit.FileTrees;
-import dev.slicerelay.testkit.EdgeProcess;
-import java.nio.file.Path;
-import dev.slicerelay.system.ClusterFixture;
-import dev.slicerelay.testkit.PostgresServer;
-import dev.slicerelay.testkit.FaultWarnings;
-import dev.slicerelay.testkit.OfficeProcess;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.system.ClusterFixture;
+import dev.slicerelay.system.RegionSchema;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.EdgeProcess;
+import dev.slicerelay.testkit.FaultWarnings;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.PostgresServer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** An edge follows a restored source, and its offices wait for the operator as they do at a central relay. */
 final class EdgeHistoryTest {
@@ -29,7 +30,8 @@ final class EdgeHistoryTest {
 
     @Test
     void officeKeepsTheLostHistoryUntilTheNewOneIsAccepted() {
-        fixture.allowWarning(String.join("|", FaultWarnings.LOST_DATABASE, FaultWarnings.LOST_RELAY, "accept-history|Cannot follow relay"));
+        fixture.allowWarning(String.join(
+                "|", FaultWarnings.LOST_DATABASE, FaultWarnings.LOST_RELAY, "accept-history|Cannot follow relay"));
         EdgeProcess regionEdge = edges.startEdge(RegionSchema.NORTH);
         EdgeProcess storeEdge = edges.cluster.startOfficeEdge("1", List.of(regionEdge.getAddress()));
         OfficeProcess office = edges.startOffice("1", storeEdge.getAddress());

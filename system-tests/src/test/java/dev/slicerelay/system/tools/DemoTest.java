@@ -19,7 +19,7 @@ class DemoTest {
                         "new carriers [1002]",
                         "[1001, 1002]",
                         "carrier is not approved here",
-"The uplink returns, and every office has that row",
+                        "The uplink returns, and every office has that row",
                         "is pending. The till sees [OFFLINE-1|59.8] in sales_order_merged, and head office has [].",
                         "is applied. The till sees [OFFLINE-1|59.8] in sales_order_merged, and head office has [OFFLINE-1|59.80].",
                         "12 of 12 offices are exact");

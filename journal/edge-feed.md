@@ -1,0 +1,71 @@
+# Feeding an edge
+
+## Problem
+
+A move of one price list costs each gaining office 10 MB. With 2,700 gainers behind one uplink of 1 Gbit/s, that is over three minutes. A relay
+in each region avoids it, but needs the database owner's credential and stores every region's rows. An edge should receive each row once,
+hold only its own, and be the same code as a relay.
+
+The hard part is the office sets. A product has a set of its own, because it is in many lists. With 2,000 offices in a region that is 250
+bytes, against about 17 for the row.
+
+## What is sent for a set
+
+| Option | Bytes in a move of 300,000 prices and products | Result |
+|---|---|---|
+| The whole new set of each changed row | 75 MB for the products alone, by arithmetic | Rejected unbuilt |
+| The parent's unions of lists, mirrored at the edge | Smallest | Rejected unbuilt: a change set has no set ids, unions exist only from 4,096 offices on, and the mirror would not survive a change of parent |
+| The offices that each row loses and gains, one bit for each office that occurs in the record | See below | Built |
+| The same, with one shared edit for all products that a list brings | See below | Built |
+
+A product is new only to those gainers that lack it through other lists, so its exact gain is close to random. Adding an office that already
+has the row changes nothing, so all products can share "add every gainer". The change set cannot show that this is safe, but the parent's
+present set can, for a row that no later batch has touched. The same read shows whether the edge has the row.
+
+Losses have no such shortcut: whether a loser keeps a product depends on its other lists, which the edge does not know. They are most of
+what a region with losers receives.
+
+`EdgeBenchmark` with 20,000 offices, 2,700 gainers and 530 losers, in one process:
+
+| Rows of the parent | Region | The edge receives | One gainer receives |
+|---|---|---|---|
+| 58 million | has the list, with losers and gainers | 15.3 MB | 10.1 MB |
+| 12 million | has the list | 7.9 MB | 9.0 MB |
+| 12 million | lacks the list, and has most of its products | 4.1 MB | 9.2 MB |
+
+The shared edit was not measured apart from the omitted images.
+
+## First copy and catch-up
+
+| Option | Result |
+|---|---|
+| A snapshot, as an office's `SliceView` has | Rejected unbuilt. A view keeps old addresses and no old sets, and a copy of minutes would pin the window. |
+| A fuzzy copy, and then a replay of all batches since its start | Rejected unbuilt. The batches must stay in memory for the whole copy, so a slow link could never finish. |
+| A fuzzy copy that sends changed rows again until none is left | Built. Its state is two bitmaps of row ids. |
+
+The third also turned out to be the catch-up, the arrival of an office and the change of a schema: each only differs in which rows start dirty.
+Its cost is that the edge skips horizons. So the live stream is not built on it, although that would have been less code: an office that fails
+over to an edge without its horizon needs a comparison.
+
+## Staging an update
+
+An edge could write a move into its store while it arrives. It would then hold its write lock for the whole transfer, and a lost connection
+would cost a rebuild. It decodes the records as they arrive and applies them at the commit instead. So a move is not forwarded while it
+arrives, and it delays the edge's other offices by its time on the link plus the time to apply it.
+
+## What the simulation found
+
+600 seeds with edges had 9 failures.
+
+- Five: a store's edge replayed its region's batches from before the office had rejoined that region. The office had another slot then, so the
+  batches seemed not to concern it. A stream now checks all batches up to the head before it follows them.
+- Three: an office existed only between the edge's position and the parent's head, and the edge reported it current without its rows.
+- One: an office behind a load balancer that mixed the edges of two regions kept asking for the process that had its transfer. The model now
+  has one balancer for each scope.
+
+## Wrong guesses
+
+- The first design woke every edge for every batch. That is right for 7 edges, and 120,000 steps a second for 2,000 stores with an edge each.
+  Those now get their records once for each poll, with the empty batches in a few bytes each.
+- Deleting a former office's rows did not remove them from the disk. A block keeps up to 7 dead rows forever, compaction stops at a fifth of
+  garbage, and on an idle source neither ids nor segments are released at all, because each waits for a later horizon.

@@ -1,0 +1,85 @@
+package dev.slicerelay.edge;
+
+import dev.slicerelay.delivery.Link;
+import dev.slicerelay.protocol.FeedMessage;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * A {@link FeedProducer} and its output, which it keeps until the edge has processed it. The stream can therefore continue on another
+ * connection. The thread of one {@link EdgeSession} at a time owns it.
+ */
+final class FeedStream implements AutoCloseable {
+    /** What the edge may have received and not yet processed. */
+    static final long MAX_UNCONSUMED_BYTES = 16 << 20;
+
+    /** Other messages of the connection wait for at most this much of a large row. */
+    private static final int MAX_MESSAGE_BYTES = 256 << 10;
+
+    final long id;
+    final FeedProducer producer;
+
+    private final Deque<FeedMessage.Data> unconsumed = new ArrayDeque<>();
+    private final Deque<FeedMessage.Data> unsent = new ArrayDeque<>();
+    private long consumedBytes;
+    private long sentBytes;
+
+    FeedStream(long id, FeedProducer producer) {
+        this.id = id;
+        this.producer = producer;
+    }
+
+    void addRecord(byte[] record) {
+        for (int start = 0; start < record.length; ) {
+            int end = start + Math.min(MAX_MESSAGE_BYTES, record.length - start);
+            unsent.add(new FeedMessage.Data(
+                    end - start == record.length ? record : Arrays.copyOfRange(record, start, end),
+                    end == record.length));
+            start = end;
+        }
+    }
+
+    boolean hasUnsentData() {
+        return !unsent.isEmpty();
+    }
+
+    /** Sends what {@code link} and the edge's credit allow. */
+    void sendData(Link link) {
+        long previousBytes = sentBytes;
+        while (!unsent.isEmpty() && link.isWritable() && sentBytes - consumedBytes < MAX_UNCONSUMED_BYTES) {
+            unconsumed.add(unsent.remove());
+            sentBytes += unconsumed.getLast().bytes().length;
+            link.send(unconsumed.getLast());
+        }
+        if (sentBytes > previousBytes) {
+            link.flush();
+        }
+    }
+
+    void acknowledgeBytes(long totalBytes) {
+        while (!unconsumed.isEmpty() && consumedBytes + unconsumed.element().bytes().length <= totalBytes) {
+            consumedBytes += unconsumed.remove().bytes().length;
+        }
+    }
+
+    /** Makes the stream continue after {@code totalBytes}, or returns false if no retained message starts there. */
+    boolean tryRewind(long totalBytes) {
+        acknowledgeBytes(totalBytes);
+        while (!unconsumed.isEmpty()) {
+            unsent.addFirst(unconsumed.removeLast());
+        }
+        sentBytes = consumedBytes;
+        return consumedBytes == totalBytes;
+    }
+
+    /** Returns whether a new stream might have to repeat much. No step may be running. */
+    boolean hasUnfinishedWork() {
+        return producer.isInUpdate() || hasUnsentData() || sentBytes - consumedBytes > MAX_MESSAGE_BYTES;
+    }
+
+    @Override
+    public void close() {
+        producer.close();
+    }
+}
