@@ -34,13 +34,13 @@ Four processes each copied 140 MB within a cold file, in requests of 512 KiB. A 
 cache with the interior pages. Index leaves are four fifths of the bytes, and an update of a price reads none. An application's first look-up in each block of
 them now reads the disk.
 
-A merge's kernel time fell from 480–520 to 150–170 ms. On the slow disk of 50 MB/s the same change was a loss:
+A merge's kernel time fell from 480–520 to 150–170 ms in those profiles. Later, with the host in another state, the page cache cost only about 300. On the slow disk of 50 MB/s the same change was a loss:
 
 | Slow disk | Gain, s | Loss, s | MB read; seeks, in a gain |
 |---|---|---|---|
 | Page cache | 7.9 | 7.4 | 115; 233 |
 | `O_DIRECT` | 9.7, 10.1 | 10.4, 10.7 | 145; 470 |
-| `O_DIRECT` until three reads were below 60 MB/s | 8.1 | not timed | 117; 224 |
+| `O_DIRECT` until three reads were below 60 MB/s | 7.7, 7.7 | 7.3, 7.4 | 115; 192–226 |
 
 The check of foreign keys reads an index a second time, which the cache had hidden. On a fast disk that is now 24 MB more for a gain, and 58 MB for a loss.
 
@@ -49,9 +49,35 @@ The check of foreign keys reads an index a second time, which the cache had hidd
 | Change | Effect by itself |
 |---|---|
 | A leaf is searched from an interpolated position, with one load for both fields, in place of a scan and two decodings | 165 to 75 ms |
-| The walk marks children in words, and checks a level at once. The prefetch only requests the lowest interior level. | About 100 to 30 ms |
-| 12 turns for merges on 4 cores, in place of 6 | The last of 8 commits came 1.7–1.9 s after the last chunk, in place of 2.3–2.7. The last two merges had left two cores idle. |
+| The walk marks children in words, and checks a level at once | About 100 to 35 ms |
+| Full windows under contention, a test of the cache for one window in eight, a prefetch that does not repeat the walk, no map look-up for each page, and forced inlining | Together 8%, at the same time as the build without them |
+| 12 turns for merges on 4 cores, in place of 6 | The cores idled for 0.5–0.8 CPU-seconds of a move, in place of 3.0–3.9. The last two of 8 merges had left two of them idle. |
 | No delay of other offices' acknowledgements during a move | 90 ms less lag. By calculation it had saved 0.07 cores. |
+
+## Result
+
+The first estimate, a gain of 40%, compared runs at different times and was wrong. With four offices of each build merging at the same time:
+
+| CPU seconds | Before | After |
+|---|---|---|
+| First gain after a restart | 2.19 | 2.23 |
+| Later gains | 1.25, 1.24 | 1.07, 1.11 |
+| Losses | 1.22, 1.18, 1.27 | 1.07, 0.96, 1.05 |
+| Of these, in the kernel | 0.27–0.35 | 0.14–0.24 |
+
+That is 10 to 19%, and **twice the target of 0.5 s**. User time barely fell: the two I/O threads, and the first touch of each page that the disk has
+written, took what the searches and the walk had saved. On a quieter host the new build took 0.8 to 0.9 s.
+
+Three alternating runs of 8 offices, at load averages of 100 to 170, could not tell the builds apart. Each cell has the seconds from the last chunk to the last commit.
+
+| | Before | After |
+|---|---|---|
+| First gain after a restart | 3.6, 3.8, 4.9 | 4.0, 4.5, 5.6 |
+| Second gain | 2.6, 2.6, 3.2 | 2.4, 2.9, 3.0 |
+| Losses | 2.8, 2.8, 2.5, 2.3, 3.9, 3.1 | 2.4, 2.7, 3.0, 2.7, 3.5, 2.8 |
+
+With more turns, all merges end together, so the median office commits later than before. The cores were then fully used. What remains of a gain of 800 ms in the merging
+thread is 230 for reading, checking and writing leaves, 160 for their changes, 110 for encoding rows, 90 for foreign keys and 55 for sorting.
 
 ## Rejected
 
@@ -80,4 +106,16 @@ A low thread priority was rejected for yielding to merges. Every garbage collect
 ## Live deliveries
 
 With a cold file, the prefetch of a delivery's rows was 3.1 of its 7.2 CPU-ms, and a fast disk does not need it. It now runs only after a delivery of over 30 ms, during a move, or
-for over 500 rows. It also searches interior pages without parsing them, and reads no leaves of tables.
+for over 500 rows. It also searches interior pages without parsing them, and reads no leaves of tables. At the same time on an overloaded host, where it stayed on, a delivery took 17–19 ms of CPU time in place of 19–23.
+The targets of 2 ms and 1.5 kB a row are still missed: SQLite's two writes for each frame, its reads and its checkpoint alone take about 2.5 ms, and a row takes 1.6 kB.
+
+## Checkpoints
+
+SQLite syncs a checkpoint's thousands of scattered pages at once, and a commit queues behind them. It omits that sync while a reader keeps it from the last commit, so the
+office now arranges that, and writes the pages back in ranges. On a disk that serves one request in 0.3 ms, at 750 rows a second for 45 s:
+
+| | Longest delivery, ms |
+|---|---|
+| One sync | 419, 825 |
+| Ranges of about 32 pages | 181 |
+| Ranges that adapt to the last one's duration; not kept | 201 |
