@@ -30,10 +30,16 @@ what a region with losers receives.
 | Rows of the parent | Region | The edge receives | One gainer receives |
 |---|---|---|---|
 | 58 million | has the list, with losers and gainers | 15.3 MB | 10.1 MB |
+| 58 million | lacks the list, and has most of its products | 4.1 MB | 9.9 MB |
 | 12 million | has the list | 7.9 MB | 9.0 MB |
 | 12 million | lacks the list, and has most of its products | 4.1 MB | 9.2 MB |
 
 The shared edit was not measured apart from the omitted images.
+
+Reading the present sets is not cheap. At 58 million rows the parent takes 4.9 s of one thread for a move that only adds the list, and 1.7 s for
+its reversal, which reads no set. It projects every part of each product's union, where the first part that decides would do. That is not
+built. Reading only the scope's masks, with prefetching, took the parent from 2.1 to 1.8 s at 12 million rows, and gained the edge nothing
+measurable. Each of these is one run on a loaded machine.
 
 ## First copy and catch-up
 
