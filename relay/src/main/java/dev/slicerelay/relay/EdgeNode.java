@@ -66,7 +66,8 @@ public final class EdgeNode implements AutoCloseable {
                         hub,
                         replica::findLedger,
                         replica.getFeed()::requestRebuild,
-                        directory.resolve(SPILL_DIRECTORY))));
+                        directory.resolve(SPILL_DIRECTORY)),
+                hub));
         publisher.start(new EdgeOperations(replica));
         resources.addResource(publisher::beginShutdown);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);

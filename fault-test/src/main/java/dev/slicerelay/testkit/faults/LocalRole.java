@@ -98,21 +98,16 @@ final class LocalRole extends FaultTestRole {
                         writerProxy.routeDatabase(SourceServers.getDatabase(servers.getNewest())));
                 ObservedOffices offices = new ObservedOffices(cluster, addedTables, report);
                 Tills tills = new Tills(cluster, report, new SplittableRandom(-workloadOptions.seed))) {
-            registry.addFaults(
-                    List.of(FaultCatalog.createCrashFault(SOURCE_NAME, servers::getNewest)),
-                    WarningScope.SOURCE_OUTAGE,
-                    WarningScope.RELAY_OUTAGE);
-            registry.addFaults(
-                    List.of(FaultCatalog.createCrashFault("office database", offices::getOfficeServer)),
-                    WarningScope.forDatabaseConnection(WarningScope::isPostgresOffice),
-                    WarningScope.forRelayConnection(WarningScope::isPostgresOffice));
+            addCrashFaults(servers, offices);
             Optional<EdgeNetwork> edges;
             try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, addedTables, cluster, report)) {
                 cluster.createAllTokens();
                 if (addedTables.hasTills) {
                     allowedWarnings.allowAlways(RelayProcess.class::isInstance, FaultWarnings.REPEATED_WRITES);
                 }
-                workload.startWriters();
+                if (!addedTables.hasEdges) {
+                    workload.startWriters();
+                }
                 Runnable endStartup = WarningScope.beginFault(allowedWarnings, WarningScope.RELAY_OUTAGE);
                 startRelays(cluster, servers.getNewest());
                 ClientLinks links = new ClientLinks(cluster);
@@ -122,6 +117,10 @@ final class LocalRole extends FaultTestRole {
                         : Optional.empty();
                 RunningNodes nodes = new RunningNodes(cluster, offices, tills, edges);
                 startOffices(nodes, links, workload.getOfficeIds());
+                if (addedTables.hasEdges) {
+                    // Only now, because a token needs its office's row, which a scenario may delete.
+                    workload.startWriters();
+                }
                 selectFaults(cluster);
                 SourceFailover failover = new SourceFailover(
                         servers,
@@ -144,6 +143,17 @@ final class LocalRole extends FaultTestRole {
             edges.ifPresent(network -> network.checkFinalDisks(report));
             checkNodes(cluster, allowedWarnings, report);
         }
+    }
+
+    private void addCrashFaults(SourceServers servers, ObservedOffices offices) {
+        registry.addFaults(
+                List.of(FaultCatalog.createCrashFault(SOURCE_NAME, servers::getNewest)),
+                WarningScope.SOURCE_OUTAGE,
+                WarningScope.RELAY_OUTAGE);
+        registry.addFaults(
+                List.of(FaultCatalog.createCrashFault("office database", offices::getOfficeServer)),
+                WarningScope.forDatabaseConnection(WarningScope::isPostgresOffice),
+                WarningScope.forRelayConnection(WarningScope::isPostgresOffice));
     }
 
     private void startRelays(LocalCluster cluster, PostgresServer server) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
@@ -42,7 +43,7 @@ public final class Till implements AutoCloseable {
     private @Nullable Connection connection;
     private volatile boolean isLoaded;
     private long lastSale;
-    private volatile long snapshotCount;
+    private final LongAdder snapshotCount = new LongAdder();
 
     /** Creates the till of the device {@code name}. {@code officeIds} are those of {@code fault_test.office}, in order. */
     public Till(
@@ -65,7 +66,7 @@ public final class Till implements AutoCloseable {
     }
 
     public long getSnapshotCount() {
-        return snapshotCount;
+        return snapshotCount.sum();
     }
 
     /** Inserts one random write, unless the office has not loaded yet or its database is unavailable. */
@@ -105,7 +106,7 @@ public final class Till implements AutoCloseable {
             checkMergedCounters(open, outbox);
             Queries.execute(open, "COMMIT");
             updateKeptRows(outbox);
-            snapshotCount++;
+            snapshotCount.increment();
         });
     }
 

@@ -6,6 +6,7 @@ import dev.slicerelay.admin.Json;
 import dev.slicerelay.admin.ParentStateStore;
 import dev.slicerelay.admin.SourceProgress;
 import dev.slicerelay.delivery.Link;
+import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.AccessMessage;
 import dev.slicerelay.protocol.Endpoint;
@@ -56,13 +57,21 @@ public final class EdgeControl implements AutoCloseable {
      *
      * @param feedFactory starts to follow the rows of a new connection
      * @param accessRefresher returns once every connection whose credential has changed is closed
-     *
+     * @param sessions tells whether the edge is ready, and when its history was accepted
      */
     public record Services(
-            Function<Link, Link.Listener> feedFactory, Runnable accessRefresher, EdgeRequestHandler commandHandler) {}
+            Function<Link, Link.Listener> feedFactory,
+            Runnable accessRefresher,
+            EdgeRequestHandler commandHandler,
+            SessionAcceptor sessions) {}
 
     public EdgeControl(Options options, TokenFile tokenFile) {
-        connector = new ParentConnector(options, tokenFile, executor, ParentSession::new);
+        connector = new ParentConnector(
+                options,
+                tokenFile,
+                executor,
+                ParentSession::new,
+                () -> requireNonNull(services).sessions());
     }
 
     /** Reads the token of an edge, or throws {@link ConfigurationException}. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.slicerelay.delivery.Link;
+import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
@@ -33,6 +34,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +59,7 @@ final class ParentConnector {
     private final EdgeTrust trust;
     private final ScheduledExecutorService executor;
     private final Function<ParentLink, Link.Listener> sessionFactory;
+    private final Supplier<SessionAcceptor> edgeSessions;
     private final Deque<Endpoint> parents;
     private final Map<String, TlsClient> clients = new HashMap<>();
 
@@ -73,7 +76,9 @@ final class ParentConnector {
             EdgeControl.Options options,
             TokenFile tokenFile,
             ScheduledExecutorService executor,
-            Function<ParentLink, Link.Listener> sessionFactory) {
+            Function<ParentLink, Link.Listener> sessionFactory,
+            Supplier<SessionAcceptor> edgeSessions) {
+        this.edgeSessions = edgeSessions;
         this.options = options;
         this.tokenFile = tokenFile;
         this.executor = executor;
@@ -196,13 +201,17 @@ final class ParentConnector {
                 other -> checkParent(other).isEmpty()
                         && Optional.ofNullable(other.getServer().edge())
                                 .map(trust::mayServe)
-                                .orElse(true));
+                                .orElse(true),
+                edgeSessions.get());
         try {
             while (true) {
                 Message received = socket.pollMessage(POLL_INTERVAL_MILLIS);
                 Endpoint target = failover.pollTarget(socket.getSilenceMillis()).orElse(null);
                 if (target != null) {
-                    LOG.info("Moving from relay {}, which is silent or not current, to relay {}", parent, target);
+                    LOG.info(
+                            "Moving from relay {}, which is silent, not current or of a replaced history, to relay {}",
+                            parent,
+                            target);
                     parents.remove(target);
                     parents.addFirst(target);
                     return Optional.empty();

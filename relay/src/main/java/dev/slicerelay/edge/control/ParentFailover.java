@@ -1,5 +1,6 @@
 package dev.slicerelay.edge.control;
 
+import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;
@@ -16,12 +17,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when an edge leaves a parent that is silent or not current. It stays until another one is ready, because that parent still carries
- * revocations and commands. The reader's thread owns it.
+ * revocations and commands. It also leaves a ready parent for one whose history an operator has accepted later: a relay of a former primary
+ * that is still writable cannot know that its source was replaced. The reader's thread owns it.
  */
 final class ParentFailover {
     private static final Logger LOG = LoggerFactory.getLogger(ParentFailover.class);
     private static final long MAX_SILENCE_MILLIS = 1_750;
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration HISTORY_PROBE_INTERVAL = Duration.ofSeconds(10);
     private static final int PROBE_TIMEOUT_MILLIS = 3_000;
 
     /** After an outage of the source, all parents become ready at about the same time. */
@@ -30,13 +33,18 @@ final class ParentFailover {
     private final List<Endpoint> otherParents;
     private final TlsClient client;
     private final Predicate<FrameSocket> parentCheck;
+    private final SessionAcceptor edge;
 
     private boolean isParentReady = true;
     private @Nullable CompletableFuture<Optional<Endpoint>> probes;
+    private boolean probesSeekLaterHistory;
     private long nextProbeNanos = System.nanoTime();
+    private long nextHistoryProbeNanos = System.nanoTime() + HISTORY_PROBE_INTERVAL.toNanos();
 
     /** {@code parentCheck} tells whether the edge may follow the other end of a connection. */
-    ParentFailover(List<Endpoint> otherParents, TlsClient client, Predicate<FrameSocket> parentCheck) {
+    ParentFailover(
+            List<Endpoint> otherParents, TlsClient client, Predicate<FrameSocket> parentCheck, SessionAcceptor edge) {
+        this.edge = edge;
         this.otherParents = otherParents;
         this.client = client;
         this.parentCheck = parentCheck;
@@ -53,18 +61,34 @@ final class ParentFailover {
             Optional<Endpoint> target = probes.join();
             probes = null;
             nextProbeNanos = System.nanoTime() + PROBE_INTERVAL.toNanos();
-            return target.filter(_ -> isFailing);
-        } else if (probes == null && isFailing && !otherParents.isEmpty() && System.nanoTime() - nextProbeNanos >= 0) {
-            probes = CompletableFuture.supplyAsync(
-                    () -> otherParents.stream().filter(this::isReady).findFirst(),
-                    Thread.ofPlatform().name("parent-probe").daemon()::start);
+            return target.filter(_ -> isFailing || probesSeekLaterHistory);
+        } else if (probes == null && !otherParents.isEmpty()) {
+            long nowNanos = System.nanoTime();
+            if (isFailing && nowNanos - nextProbeNanos >= 0) {
+                startProbes(false);
+            } else if (nowNanos - nextHistoryProbeNanos >= 0 && edge.isReady()) {
+                // Until this parent has confirmed the edge's position, the edge may have an earlier parent's history.
+                nextHistoryProbeNanos = nowNanos + HISTORY_PROBE_INTERVAL.toNanos();
+                startProbes(true);
+            }
         }
         return Optional.empty();
     }
 
-    private boolean isReady(Endpoint parent) {
+    private void startProbes(boolean seeksLaterHistory) {
+        probesSeekLaterHistory = seeksLaterHistory;
+        Message.Probe probe =
+                new Message.Probe(MIN_READY_MILLIS, edge.getAcceptedMicros() + (seeksLaterHistory ? 1 : 0));
+        probes = CompletableFuture.supplyAsync(
+                () -> otherParents.stream()
+                        .filter(parent -> isReady(parent, probe))
+                        .findFirst(),
+                Thread.ofPlatform().name("parent-probe").daemon()::start);
+    }
+
+    private boolean isReady(Endpoint parent, Message.Probe probe) {
         try (FrameSocket socket = client.connect(parent, PROBE_TIMEOUT_MILLIS)) {
-            socket.writeMessage(new Message.Probe(MIN_READY_MILLIS));
+            socket.writeMessage(probe);
             return parentCheck.test(socket)
                     && socket.readMessage(PROBE_TIMEOUT_MILLIS).equals(new Message.Heartbeat(true));
         } catch (IOException e) {

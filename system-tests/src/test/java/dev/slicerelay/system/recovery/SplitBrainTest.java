@@ -15,6 +15,7 @@ import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -100,6 +101,33 @@ class SplitBrainTest {
 
         fixture.awaitExactSlices();
         assertThat(readNames(office, "customer")).doesNotContain("after acceptance");
+    }
+
+    @Test
+    void edgeLeavesRelayOfFormerPrimaryAfterAcceptance() {
+        fixture.allowWarning(FaultWarnings.LOST_DATABASE);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        fixture.allowWarning(FaultWarnings.FOREIGN_HISTORY);
+        ShopSchema.install(fixture);
+        cluster.startRelay(formerSource);
+        RelayProcess promotedRelay = cluster.startRelay(standby.getDatabase("source"));
+        promotedRelay.kill();
+        String edgeAddress =
+                cluster.startOfficeEdge("2", cluster.getRelayAddresses()).getAddress();
+        OfficeProcess office =
+                cluster.startOffice("2", cluster.createOfficeDatabase("2", DatabaseKind.SQLITE), List.of(edgeAddress));
+        fixture.awaitExactSlices();
+        standby.awaitReplay(former);
+        standby.promote();
+        endpoint.setTargetPort(standby.getPort());
+        fixture.getSource().execute("UPDATE customer SET name = 'promoted'");
+        cluster.runHelperCommand("accept-history").requireSuccess();
+        renameAtFormerPrimary(office, "after acceptance");
+
+        promotedRelay.start();
+
+        fixture.awaitExactSlices();
+        assertThat(readNames(office, "customer")).containsExactly("promoted");
     }
 
     @Test
