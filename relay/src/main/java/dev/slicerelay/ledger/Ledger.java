@@ -530,6 +530,20 @@ public final class Ledger {
         return current.undoBatches(pin.getBatch(), head, tableId, slot);
     }
 
+    /** Returns whether the row that has {@code key} at the head was inserted after {@code horizon}. */
+    public boolean isRowNewer(int table, byte[] key, long horizon) {
+        readLock.lock();
+        try {
+            int row = slices.findRow(table, key);
+            long address = row == Slices.NOT_FOUND ? RowImages.ABSENT : slices.getAddress(table, row);
+            return address != RowImages.ABSENT
+                    && images.mayHaveChangedAfter(address, horizon)
+                    && images.getCreatedHorizon(address) > horizon;
+        } finally {
+            readLock.unlock();
+        }
+    }
+
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */
     public boolean isRowCurrent(String officeId, int table, byte[] key, long horizon) {
         readLock.lock();

@@ -45,11 +45,15 @@ final class MembershipSql {
     }
 
     String formatSelected(int table, String alias) {
-        return new Formatter(new Goal(table, true)).formatRoot(alias);
+        return new Formatter(new Goal(table, true), false).formatRoot(alias);
+    }
+
+    String formatSelectedForAnyOffice(int table, String alias) {
+        return new Formatter(new Goal(table, true), true).formatRoot(alias);
     }
 
     String formatInSlice(int table, String alias) {
-        return new Formatter(new Goal(table, false)).formatRoot(alias);
+        return new Formatter(new Goal(table, false), false).formatRoot(alias);
     }
 
     /** Returns the office id in the type of the offices table's key. */
@@ -106,11 +110,16 @@ final class MembershipSql {
     }
 
     /** Returns the conditions under which a row of {@code table} is selected by its own values. */
-    private Stream<String> listDirectTests(int table, String alias) {
+    private Stream<String> listDirectTests(int table, String alias, boolean isForAnyOffice) {
         return listRules(table).flatMap(rule -> switch (rule.selector()) {
             case Rule.AllOffices() -> Stream.of(formatFilter(rule));
             case Rule.OfficeColumn(int column) ->
-                Stream.of(formatFilter(rule) + " AND " + formatOfficeTest(alias, getColumn(table, column)));
+                Stream.of(formatFilter(rule) + " AND "
+                        + (isForAnyOffice
+                                ? alias + "."
+                                        + quoteIdentifier(
+                                                getColumn(table, column).name()) + " IS NOT NULL"
+                                : formatOfficeTest(alias, getColumn(table, column))));
             case Rule.ChildOf _, Rule.ParentOf _ -> Stream.empty();
         });
     }
@@ -137,14 +146,16 @@ final class MembershipSql {
     /** Formats the condition for one goal. */
     private final class Formatter {
         private final Goal root;
+        private final boolean isForAnyOffice;
         private final String lockClause;
 
         /** The goals that each recursive query covers, by each of them. */
         private final Map<Goal, List<Goal>> cycles = new HashMap<>();
 
-        Formatter(Goal root) {
+        Formatter(Goal root, boolean isForAnyOffice) {
+            this.isForAnyOffice = isForAnyOffice;
             this.root = root;
-            lockClause = root.isSelection ? " FOR SHARE" : "";
+            lockClause = root.isSelection && !isForAnyOffice ? " FOR SHARE" : "";
             List<List<Goal>> components = ComponentFinder.findComponents(
                     List.of(root),
                     goal -> listSteps(goal).stream().map(Step::next).toList());
@@ -179,7 +190,7 @@ final class MembershipSql {
         /** Returns the condition that the row reaches {@code goal} without a step to one of {@code cycle}. */
         private String formatExits(Goal goal, String alias, List<Goal> cycle) {
             List<String> tests = Stream.concat(
-                            listDirectTests(goal.table, alias),
+                            listDirectTests(goal.table, alias, isForAnyOffice),
                             listSteps(goal).stream()
                                     .filter(step -> !cycle.contains(step.next))
                                     .map(step -> formatNestedStep(step, alias)))

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,21 +71,6 @@ final class ReferenceChecks {
 
     private WrittenReference compileReference(SourceTable table, Reference key) {
         SourceTable parent = input.catalog().getTable(key.parentId());
-        int parentIndex = WriteBinder.findTableIndex(officeSchema, parent.id());
-        boolean needsSelection = isUsedByRule(key);
-        String alias = membership.createAlias();
-        List<String> parentTests = new ArrayList<>();
-        String keyText = formatKeyText(parent, alias);
-        if (keyText != null) {
-            parentTests.add("EXISTS (SELECT FROM slicerelay.inserted_row own WHERE own.table_id = " + parent.id()
-                    + " AND own.row_key = " + keyText + " COLLATE \"C\" AND own.office_id = $1)");
-        }
-        if (parentIndex >= 0) {
-            parentTests.add(
-                    needsSelection
-                            ? membership.formatSelected(parentIndex, alias)
-                            : membership.formatInSlice(parentIndex, alias));
-        }
         List<String> tests = new ArrayList<>();
         key.childColumnIds().forEach(columnId -> tests.add(formatColumn(ROW_ALIAS, table, columnId) + " IS NULL"));
         Set<Integer> columnIds = new HashSet<>(key.childColumnIds());
@@ -100,11 +86,6 @@ final class ReferenceChecks {
         if (parent.id() == table.id()) {
             tests.add(formatJoin(key, ROW_ALIAS, ROW_ALIAS));
         }
-        if (!parentTests.isEmpty()) {
-            tests.add("EXISTS (SELECT FROM " + MembershipSql.formatTable(parent) + " " + alias + " WHERE "
-                    + formatJoin(key, ROW_ALIAS, alias) + " AND (" + String.join(" OR ", parentTests) + ")"
-                    + (needsSelection ? " FOR SHARE" : "") + ")");
-        }
         return new WrittenReference(
                 String.join(", ", table.getColumnNames(key.childColumnIds())),
                 key.childColumnIds(),
@@ -115,9 +96,56 @@ final class ReferenceChecks {
                         .map(columnId -> parent.getColumn(columnId).replicated())
                         .toList(),
                 input.excluded().chooseKey(parent),
-                needsSelection,
-                "(" + String.join(" OR ", tests) + ")",
+                isUsedByRule(key),
+                formatTests(table, key, String.join(" OR ", tests)),
                 formatKeyQuery(parent, key.parentColumnIds()));
+    }
+
+    /** {@code noParentTest} holds if the row references nothing, or itself. */
+    private WriteRules.ReferenceTests formatTests(SourceTable table, Reference key, String noParentTest) {
+        SourceTable parent = input.catalog().getTable(key.parentId());
+        int parentIndex = WriteBinder.findTableIndex(officeSchema, parent.id());
+        int index = WriteBinder.findTableIndex(officeSchema, table.id());
+        boolean needsSelection = isUsedByRule(key);
+        String alias = membership.createAlias();
+        UnaryOperator<String> testParent = condition -> " OR EXISTS (SELECT FROM " + MembershipSql.formatTable(parent)
+                + " " + alias + " WHERE " + formatJoin(key, ROW_ALIAS, alias) + " AND (" + condition + ")"
+                + (needsSelection ? " FOR SHARE)" : ")");
+        String keyText = formatKeyText(parent, alias);
+        String isOwn = keyText == null
+                ? "false"
+                : "EXISTS (SELECT FROM slicerelay.inserted_row own WHERE own.table_id = " + parent.id()
+                        + " AND own.row_key = " + keyText + " COLLATE \"C\" AND own.office_id = $1)";
+        String isQualified = "false";
+        String isSelectedAnywhere = "false";
+        if (parentIndex >= 0) {
+            isQualified = needsSelection
+                    ? membership.formatSelected(parentIndex, alias)
+                    : membership.formatInSlice(parentIndex, alias);
+            isSelectedAnywhere = membership.formatSelectedForAnyOffice(parentIndex, alias);
+        }
+        String isUnassigned = "(" + isSelectedAnywhere + ") IS NOT TRUE";
+        String update = noParentTest + testParent.apply(isOwn + " AND " + isUnassigned + " OR " + isQualified);
+        // An own row that has gone to another office may get children that do not bring it back.
+        String insert = update;
+        if (keyText != null && index < 0) {
+            insert += testParent.apply(isOwn);
+        } else if (keyText != null && selectsChildren(key)) {
+            insert +=
+                    testParent.apply(isOwn) + " AND (" + membership.formatSelected(index, ROW_ALIAS) + ") IS NOT TRUE";
+        }
+        return new WriteRules.ReferenceTests(
+                insert,
+                update,
+                index < 0 || isSelectedAnywhere.equals("false")
+                        ? null
+                        : noParentTest + testParent.apply(isUnassigned + " OR " + isQualified));
+    }
+
+    private boolean selectsChildren(Reference reference) {
+        return definition.rules().stream()
+                .anyMatch(rule -> rule.selector() instanceof Rule.ChildOf(int index)
+                        && hasSameEnds(officeSchema.foreignKeys().get(index), reference));
     }
 
     private String formatKeyQuery(SourceTable parent, List<Integer> columnIds) {

@@ -95,6 +95,7 @@ public record WriteRules(
             ValueType type,
             @Nullable OfficeColumn office,
             boolean isUnique,
+            boolean hasDefault,
             boolean hasComputedDefault,
             List<ColumnId> origins,
             @Nullable Permission set,
@@ -123,7 +124,6 @@ public record WriteRules(
      * @param columnIds the referencing columns, in the order of {@code parentColumns}
      * @param inputColumnIds the columns whose values decide what a row references
      * @param needsSelection whether the parent must be selected, and not merely in the slice
-     * @param testSql whether the row references nothing, or a row that the office may name
      * @param keyQuery takes the text of each referenced value as a JDBC parameter, and returns that of each of the parent's key columns
      */
     public record WrittenReference(
@@ -135,7 +135,7 @@ public record WriteRules(
             List<Column> parentColumns,
             List<Integer> parentKeyColumnIds,
             boolean needsSelection,
-            String testSql,
+            ReferenceTests tests,
             String keyQuery) {
         /** Returns whether {@code column}, the one with {@code index}, cannot round a value that equals a parent's to another's. */
         public boolean isStoredExactly(int index, WritableColumn column) {
@@ -144,6 +144,14 @@ public record WriteRules(
                     || column.column.sqlType().equals(parentColumns.get(index).sqlType());
         }
     }
+
+    /**
+     * Whether a row references nothing, or a row that the office may name.
+     *
+     * @param defaultSql for a value from a default, which may name any row that is not another office's; null if it always holds
+     */
+    public record ReferenceTests(
+            String insertSql, String updateSql, @Nullable String defaultSql) {}
 
     /**
      * Keeps a written value from selecting rows whose declared reference had no parent until then.

@@ -45,7 +45,7 @@ final class WriteRulesCompiler {
     private final ReferenceChecks references;
 
     /** By the relation's object id and the column's name. */
-    private final Map<List<?>, ComputedDefault> defaults = new HashMap<>();
+    private final Map<List<?>, ColumnDefault> defaults = new HashMap<>();
 
     /**
      * What {@link RulesCompiler} has resolved.
@@ -62,7 +62,7 @@ final class WriteRulesCompiler {
             Map<SourceTable.Reference, ForeignKey.Where> wheres,
             Set<Integer> protectedColumnIds) {}
 
-    private record ComputedDefault(boolean isGenerated, long sequenceId) {}
+    private record ColumnDefault(boolean isGenerated, long sequenceId, boolean isConstant) {}
 
     WriteRulesCompiler(Connection connection, Input input, Refusals refusals) throws SQLException {
         this.connection = connection;
@@ -78,7 +78,7 @@ final class WriteRulesCompiler {
                         Sql.getResource(WriteRulesCompiler.class, "read-column-defaults.sql"),
                         row -> Map.entry(
                                 List.of(row.getLong(1), row.getString(2)),
-                                new ComputedDefault(row.getBoolean(3), row.getLong(4))),
+                                new ColumnDefault(row.getBoolean(3), row.getLong(4), row.getBoolean(5))),
                         (Object) listRelationIds().stream()
                                 .mapToLong(Long::longValue)
                                 .toArray())
@@ -148,7 +148,7 @@ final class WriteRulesCompiler {
         return sequenced;
     }
 
-    private Optional<ComputedDefault> findDefault(SourceTable table, SourceColumn column) {
+    private Optional<ColumnDefault> findDefault(SourceTable table, SourceColumn column) {
         return Optional.ofNullable(defaults.get(List.of(getRelationId(table), column.name())));
     }
 
@@ -236,8 +236,8 @@ final class WriteRulesCompiler {
                 .toList();
         Change change = new Change(
                 bound, false, changed.stream().map(SourceColumn::name).toList());
-        Optional<ComputedDefault> computed = findDefault(table, column);
-        boolean isGenerated = computed.filter(ComputedDefault::isGenerated).isPresent();
+        Optional<ColumnDefault> computed = findDefault(table, column);
+        boolean isGenerated = computed.filter(ColumnDefault::isGenerated).isPresent();
         Optional<String> refusal = Optional.of("the column is generated")
                 .filter(_ -> isGenerated)
                 .or(() -> Optional.of("it is, or determines, the office id, the identity_column or the region_column")
@@ -259,6 +259,7 @@ final class WriteRulesCompiler {
                                 membership.formatOfficeTest(ROW_ALIAS, column)),
                 table.isInUniqueKey(column.id()),
                 computed.isPresent(),
+                computed.filter(present -> !present.isConstant).isPresent(),
                 references.listOrigins(table, column.id()),
                 bound.updateColumnIds.contains(column.id())
                         ? compileChange(change, "update column " + column.name(), refusal)

@@ -128,13 +128,20 @@ public final class LedgerHistory implements SliceHistory {
             return Answer.UNKNOWN;
         }
         Start start = new Start(question.officeId(), question.position(), definition.id(), table);
+        Answer answer = findQualification(ledger, start, key, isSliceEnough, maySearch);
+        // The key may have gone to another row.
+        return answer == Answer.YES && ledger.isRowNewer(table, key, start.position.horizon())
+                ? Answer.UNKNOWN
+                : answer;
+    }
+
+    private Answer findQualification(Ledger ledger, Start start, byte[] key, boolean isSliceEnough, boolean maySearch) {
         if (isSliceEnough) {
             return findMembership(ledger, start, key, maySearch);
         } else if (!maySearch) {
             return Answer.LATER;
         }
-        Answer selection = selections.findSelection(
-                ledger, question.officeId(), table, key, question.position().horizon());
+        Answer selection = selections.findSelection(ledger, start.officeId, start.table, key, start.position.horizon());
         return selection == Answer.UNKNOWN && findMembership(ledger, start, key, true) == Answer.NO
                 ? Answer.NO
                 : selection;

@@ -114,6 +114,8 @@ final class WritePlanner {
         for (WrittenReference reference : table.references()) {
             if (!Collections.disjoint(reference.inputColumnIds(), values.keySet())) {
                 addInsertedReferenceCheck(step, reference, values);
+            } else {
+                addDefaultCheck(step, table, reference);
             }
         }
         addAdoptionChecks(step, table, values.keySet());
@@ -162,16 +164,26 @@ final class WritePlanner {
                 planned.size(), reference, texts.size() == reference.columnIds().size() ? texts : List.of());
         dependsOnProof |= proof == Proof.DEFERRED;
         if (proof != Proof.PROVEN) {
-            addReferenceCheck(step, reference, proof == Proof.DISPROVEN);
+            addReferenceCheck(step, reference, reference.tests().insertSql(), proof == Proof.DISPROVEN);
         }
     }
 
-    private static void addReferenceCheck(Step step, WrittenReference reference, boolean isConclusive) {
+    private static void addDefaultCheck(Step step, WritableTable table, WrittenReference reference) {
+        String testSql = reference.tests().defaultSql();
+        if (testSql != null
+                && table.columns().stream()
+                        .anyMatch(column -> column.hasDefault()
+                                && reference.inputColumnIds().contains(column.id()))) {
+            addReferenceCheck(step, reference, testSql, true);
+        }
+    }
+
+    private static void addReferenceCheck(Step step, WrittenReference reference, String testSql, boolean isConclusive) {
         String description = reference.description() + " must name a row of table " + reference.parentName()
                 + (reference.needsSelection() ? " that is selected for this office" : " in this office's slice")
                 + ", or one that it has inserted";
         step.addRowCheck(
-                reference.testSql(),
+                testSql,
                 isConclusive
                         ? new Rejection(Cause.FORBIDDEN_REFERENCE, description)
                         : new Rejection(
@@ -241,7 +253,8 @@ final class WritePlanner {
         addOfficeChecks(step, table, written.keySet(), false);
         table.references().stream()
                 .filter(reference -> !Collections.disjoint(reference.inputColumnIds(), written.keySet()))
-                .forEach(reference -> addReferenceCheck(step, reference, true));
+                .forEach(reference ->
+                        addReferenceCheck(step, reference, reference.tests().updateSql(), true));
         addAdoptionChecks(step, table, written.keySet());
         PlannedOperation update = new PlannedOperation(step, table.id(), table, new ArrayList<>());
         table.columns().stream()

@@ -210,6 +210,37 @@ class PermissionTest {
     }
 
     @Test
+    void neitherAReassignedOwnRowNorADefaultPullsAnotherOfficesRow() throws SQLException {
+        fixture.install(
+                SHOP_SCHEMA + """
+                        CREATE TABLE address (id integer PRIMARY KEY);
+                        CREATE TABLE visit (id serial PRIMARY KEY, branch_id integer, customer_id integer DEFAULT 2 REFERENCES customer,
+                            product_id integer DEFAULT 3 REFERENCES product, address_id integer REFERENCES address)""",
+                SHOP_RULES.replace("rules:\n", "rules:\n  - {table: visit, office_column: branch_id}\n")
+                        + "  - {table: visit, insert: true, update: [customer_id]}\n  - {table: address, insert: true}");
+        assertThat(fixture.decideWrite(
+                        "1",
+                        "[{'insert': 'customer', 'values': {'id': 600}}, {'insert': 'address', 'values': {'id': 1}}]"))
+                .startsWith("applied");
+        source.execute("UPDATE customer SET branch_id = 2 WHERE id = 600");
+
+        assertThat(fixture.decideWrite(
+                        "1", "[{'insert': 'visit', 'values': {'id': 100, 'customer_id': 1, 'address_id': 1}}]"))
+                .startsWith("applied");
+        assertThat(fixture.decideWrite("1", formatOrder(600))).startsWith("applied");
+        assertThat(fixture.decideWrite("2", "[{'insert': 'visit', 'values': {}}]"))
+                .startsWith("applied");
+        for (String operation : List.of(
+                "{'insert': 'visit', 'values': {'customer_id': 600}}",
+                "{'update': 'visit', 'key': {'id': 100}, 'set': {'customer_id': 600}}",
+                "{'insert': 'visit', 'values': {}}")) {
+            assertThat(fixture.decideWrite("1", "[" + operation + "]"))
+                    .as(operation)
+                    .startsWith("rejected forbidden_reference");
+        }
+    }
+
+    @Test
     void retryAcceptsAnUnprovenReferenceButNeverADisprovenOne() throws Exception {
         fixture.install(SHOP_SCHEMA, SHOP_RULES);
         OfficeWrite disproven = fixture.createWrite(formatOrder(2));

@@ -44,7 +44,7 @@ class WriteCommandsTest {
                 CREATE TABLE delivery (id serial PRIMARY KEY, branch_id int REFERENCES branch, customer_id int REFERENCES customer);
                 CREATE TABLE sale (id serial PRIMARY KEY, customer_id int REFERENCES customer, amount int CONSTRAINT positive CHECK (amount > 0));
                 INSERT INTO branch VALUES (1), (2);
-                INSERT INTO customer VALUES (1, 1), (2, 1), (3, 2), (4, 2), (5, 1);
+                INSERT INTO customer VALUES (1, 1), (2, 1), (3, 2), (4, 2), (5, 1), (6, 1);
                 INSERT INTO delivery (branch_id, customer_id) VALUES (1, 2), (1, 3)""");
     }
 
@@ -59,8 +59,11 @@ class WriteCommandsTest {
         insertWrite(till, "delivery", "delivery", 1);
         insertWrite(till, "sale", "sale", 5);
         insertWrite(till, "foreign", "delivery", 4);
-        source.execute("UPDATE customer SET branch_id = 2 WHERE id IN (1, 5)");
+        insertWrite(till, "reused-key", "delivery", 6);
+        source.execute("UPDATE customer SET branch_id = 2 WHERE id IN (1, 5); DELETE FROM customer WHERE id = 6");
         OfficeProcess gainer = cluster.startOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        source.execute("INSERT INTO customer VALUES (6, 2)");
         fixture.awaitExactSlices();
         gainer.stop();
         relay.stop();
@@ -68,7 +71,11 @@ class WriteCommandsTest {
         office.start();
 
         assertThat(awaitOutcomes(till))
-                .containsExactly("delivery applied", "sale unproven_reference", "foreign forbidden_reference");
+                .containsExactly(
+                        "delivery applied",
+                        "sale unproven_reference",
+                        "foreign forbidden_reference",
+                        "reused-key unproven_reference");
         cluster.runHelperCommand("writes", "retry", "sale").requireSuccess();
         assertThat(source.queryRows("SELECT customer_id FROM sale")).containsExactly("5");
     }
