@@ -28,6 +28,11 @@ final class TransferSender {
     /** An office that connects with an error may lack an omitted value. It gets whole rows while an audit repairs it. */
     private static final long WHOLE_ROWS_NANOS = Duration.ofMinutes(10).toNanos();
 
+    /** A transfer that stays below this rate for this long, apart from its waits for other transfers, is slow whatever the cause. */
+    private static final double SLOW_BYTES_PER_SECOND = 1.6e6;
+
+    private static final double MIN_SLOW_SECONDS = 3;
+
     private final DeliveryServices services;
     private final DeliveryRuntime runtime;
     private final OfficeConnection office;
@@ -53,6 +58,8 @@ final class TransferSender {
     private boolean reportsProgress;
 
     private long beginNanos;
+    private long beginByteCount;
+    private long queuedNanos;
     private long sentRowCount;
     private long expectedRowCount;
 
@@ -121,6 +128,8 @@ final class TransferSender {
         expectedRowCount = begin.expectedRowCount();
         throttle = createThrottle(transfer);
         beginNanos = runtime.getNanos();
+        beginByteCount = transfer.getSentByteCount();
+        queuedNanos = 0;
         reportsProgress = transfer.isContinuation();
         limiter.onTransferBegun();
         if (transfer.getId() == Transfer.INLINE_ID) {
@@ -180,7 +189,10 @@ final class TransferSender {
                 runtime.getNanos(),
                 transfer.countUpserts(),
                 office.executor(),
-                () -> encodeChunks(transfer),
+                () -> {
+queuedNanos += machine.getNanosInState();
+encodeChunks(transfer);
+},
                 link::schedule,
                 services.options().turnBytes());
     }
@@ -256,11 +268,18 @@ final class TransferSender {
         return messages;
     }
 
+    /** A link blocks only briefly if the relay itself takes long for each step, so its slowness shows only in the rate. */
+    private boolean isSlow(Transfer transfer) {
+        long elapsedNanos = runtime.getNanos() - beginNanos;
+        double sendingSeconds = (elapsedNanos - queuedNanos) / 1e9;
+        return requireNonNull(throttle).isSlowLink()
+                || elapsedNanos >= services.options().progressDelay().toNanos()
+                || (sendingSeconds >= MIN_SLOW_SECONDS
+                        && transfer.getSentByteCount() - beginByteCount < SLOW_BYTES_PER_SECOND * sendingSeconds);
+    }
+
     private void encodeChunks(Transfer transfer) {
-        reportsProgress |= office.hasCapability(Capability.TRANSFER_PROGRESS)
-                && (requireNonNull(throttle).isSlowLink()
-                        || runtime.getNanos() - beginNanos
-                                >= services.options().progressDelay().toNanos());
+        reportsProgress |= office.hasCapability(Capability.TRANSFER_PROGRESS) && isSlow(transfer);
         OptionalLong progressSchemaHash =
                 reportsProgress ? OptionalLong.of(slice.getSchema().hash()) : OptionalLong.empty();
         runStep(

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -47,7 +48,8 @@ class SessionTimeoutTest {
 
     private final Queue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
-    private final Executor executor = task -> scheduleTask(task, 0);
+    private final Executor executor = this::runOnWorker;
+    private Duration workerDelay = Duration.ZERO;
     private long taskCount;
     private long nowNanos;
     private SliceStore store;
@@ -201,6 +203,17 @@ class SessionTimeoutTest {
         assertThat(link.listMessages(Message.Heartbeat.class).getLast().ready()).isEqualTo(expectedReady);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "2, true"})
+    void transferOfAStarvedRelayReportsProgressAlthoughItsLinkNeverBlocks(int stepSeconds, boolean expectedProgress) {
+        workerDelay = Duration.ofSeconds(stepSeconds);
+        ScriptedLink link = connectOffice(START, 0, 0, "");
+        link.runFor(Duration.ofMinutes(3));
+
+        assertThat(link.listMessages(Message.Commit.class)).hasSize(1);
+        assertThat(!link.listMessages(Message.TransferProgress.class).isEmpty()).isEqualTo(expectedProgress);
+    }
+
     private ScriptedLink reconnectOffice(ScriptedLink link, long transferId, int chunkCount, String error) {
         link.listener.onClosed();
         link.runFor(Duration.ofMinutes(1));
@@ -215,13 +228,24 @@ class SessionTimeoutTest {
         return link;
     }
 
+    private void runOnWorker(Runnable task) {
+        scheduleTask(task, workerDelay.toNanos());
+    }
+
     private void scheduleTask(Runnable task, long delayNanos) {
         tasks.add(new Task(nowNanos + delayNanos, taskCount++, task));
     }
 
+    /** The backlog takes many steps, because its rows hardly compress. */
+    private static byte[] createRandomBytes(int seed) {
+        byte[] bytes = new byte[750];
+        new SplittableRandom(seed).nextBytes(bytes);
+        return bytes;
+    }
+
     private static byte[] encodeKey(int key) {
         RowWriter row = new RowWriter(1);
-        row.addString(key == 1 ? "1" : key + "x".repeat(1_500));
+        row.addString(key == 1 ? "1" : key + HexFormat.of().formatHex(createRandomBytes(key)));
         return row.finishRow();
     }
 

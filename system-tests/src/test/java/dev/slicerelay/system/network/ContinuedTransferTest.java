@@ -16,6 +16,7 @@ import java.util.Locale;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delivery on a link of 10 Mbit/s continues on another relay, and after a restart of either end, while its rows change. */
 class ContinuedTransferTest {
@@ -66,6 +67,33 @@ class ContinuedTransferTest {
 
         fixture.awaitExactSlices();
         assertThat(proxy.getDownstreamByteCount()).isBetween(DELIVERY_BYTES * 9 / 10, DELIVERY_BYTES * 13 / 10);
+        assertThat(office.getDirectory()).isDirectoryNotContaining("glob:**.progress");
+    }
+
+    /** A relay that copied the source after the spooled rows were planned cannot correct them, so it sends them again, once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void relayThatStartsDuringTheTransferReplacesTheSpooledRows(boolean isFirstLoad) {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        installSchema(isFirstLoad ? 1 : 2);
+        RelayProcess first = cluster.startRelay();
+        TcpProxy proxy = cluster.startProxy(first.getPort());
+        proxy.setBandwidth(1_250_000);
+        OfficeProcess office = cluster.startOffice(
+                "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(proxy.getAddress()));
+        if (!isFirstLoad) {
+            fixture.awaitExactSlices();
+            fixture.commitSql("UPDATE customer SET branch_id = 1");
+        }
+
+        interruptAfter(proxy, DELIVERY_BYTES / 2, 1);
+        first.kill();
+        proxy.setTargetPort(cluster.startRelay().getPort());
+        proxy.dropConnections();
+        proxy.heal();
+
+        fixture.awaitExactSlices();
+        assertThat(proxy.getDownstreamByteCount()).isBetween(DELIVERY_BYTES * 14 / 10, DELIVERY_BYTES * 17 / 10);
         assertThat(office.getDirectory()).isDirectoryNotContaining("glob:**.progress");
     }
 
