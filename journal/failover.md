@@ -51,3 +51,15 @@ Separately, up to half of the offices that started together on one machine lost 
 
 To test for a regression, `--scenarios relay-cut` then ran once for 90d4440 and once for 0328d85 on each of three machines: 2.7 and
 3.3 s, 4.7 and 8.2 s, 7.3 and 4.3 s. The spread within each commit is larger than any difference between them.
+
+## Two dead relays
+
+With two of three relays cut off, half of their offices first waited 1.5 s for the other dead one. Each then made two handshakes with the survivor, for its probe and its session.
+An office already keeps a connection to each other relay, for the search for a later history. It now sends the probe on all of those at once, and its session continues on the one that answers.
+
+With 750 checksum-only clients, 1,000 changes a second and two relays stopped by SIGSTOP, the longest lag was 5.1 s before and 3.6 s after, in one run each on a busy machine. The silence is 1.75 s of that.
+
+## A relay that applies a large batch
+
+At full size, one relay needed over 5 s for a move, and its 514 offices left it just before it finished. A relay that is writing a batch now counts as ready for 6 s. The limit is
+short because that relay's machine stayed slow for minutes, and leaving it was not wrong. The gain was not measured.

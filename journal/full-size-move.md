@@ -110,3 +110,9 @@ Commit bfc15040 ran `peak,reassignment,peak`. The source also logged slow statem
 
 The closure, the transfers' order, the merge and the first load have changed since. Only `full-fleet` can show which stage is now the longest, whether the first load
 reaches 300 s, whether the lag at peak load is back below that of 0.3.0, what a move takes behind an uplink of 1 Gbit/s, and whether the source decides 12,000 row writes a second.
+
+## Why the journal reads were slow
+
+A later profile at full size found the source saturated by the workload itself, with a run queue of 50 to 100, while all relays cost it 0.45 cores. Sampled journal reads had run
+for a median of 239 ms, two thirds of them waiting for `BufferContent`. But the writers' own statements had run for 149 ms, and about 110 of them were waiting too. A read that touched no more
+pages than one writer would thus gain a third, so reading several batches in one pass was not built. Once the source was warm, the p99 lag of checksum-only clients was 224 ms.

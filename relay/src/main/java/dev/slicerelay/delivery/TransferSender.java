@@ -190,9 +190,9 @@ final class TransferSender {
                 transfer.countUpserts(),
                 office.executor(),
                 () -> {
-queuedNanos += machine.getNanosInState();
-encodeChunks(transfer);
-},
+                    queuedNanos += machine.getNanosInState();
+                    encodeChunks(transfer);
+                },
                 link::schedule,
                 services.options().turnBytes());
     }
