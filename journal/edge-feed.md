@@ -37,9 +37,10 @@ what a region with losers receives.
 The shared edit was not measured apart from the omitted images.
 
 Reading the present sets is not cheap. At 58 million rows the parent takes 4.9 s of one thread for a move that only adds the list, and 1.7 s for
-its reversal, which reads no set. It projects every part of each product's union, where the first part that decides would do. That is not
-built. Reading only the scope's masks, with prefetching, took the parent from 2.1 to 1.8 s at 12 million rows, and gained the edge nothing
-measurable. Each of these is one run on a loaded machine.
+its reversal, which reads no set. It projected every part of each product's union. Stopping at the first part that decides, and trying the
+previous row's first, took a move at 24 million rows from 2.1 s to 1.3 to 1.6 s, with both versions running side by side. A join still projects
+every part. Reading only the scope's masks, with prefetching, took the parent from 2.1 to 1.8 s at 12 million rows, and gained the edge nothing
+measurable. That was one run of each, on a loaded machine.
 
 ## First copy and catch-up
 

@@ -9,6 +9,8 @@ import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SetProjection;
 import dev.slicerelay.store.sets.SlotEdit;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -121,6 +123,9 @@ final class BatchUpdate implements Update {
         BitSet gainers = new BitSet();
         gains.forEach(entry -> gainers.or(entry.gained));
         BitSet shared = new BitSet();
+        SetProjection sets = scope.getProjection();
+        int[] holderHint = {OfficeSets.EMPTY};
+        int[] listHint = {OfficeSets.EMPTY};
         for (int index = 0; index < gains.size(); index++) {
             if (index % Prefetcher.GROUP_SIZE == 0) {
                 parent.prefetchSets(
@@ -130,10 +135,15 @@ final class BatchUpdate implements Update {
             if (laterRows.contains(entry.packedRow)) {
                 continue;
             }
-            BitSet holders = parent.projectRow(scope.getProjection(), entry.table, (int) entry.packedRow);
-            entry.needsImage &= holders.cardinality() == entry.gained.cardinality();
-            if (!containsAll(shared, entry.gained) || !containsAll(holders, shared)) {
-                shared = (BitSet) holders.clone();
+            int set = parent.getStore().getSet(entry.table, (int) entry.packedRow);
+            BitSet gained = entry.gained;
+            entry.needsImage = entry.needsImage
+                    && !sets.matchesAnyPart(set, part -> !part.isEmpty() && !containsAll(gained, part), holderHint);
+            BitSet candidate = shared;
+            if (!containsAll(candidate, gained)
+                    || !sets.matchesAnyPart(
+                            set, part -> part.intersects(candidate) && containsAll(part, candidate), listHint)) {
+                shared = (BitSet) sets.projectSet(set).clone();
                 shared.and(gainers);
             }
             entry.gained = shared;

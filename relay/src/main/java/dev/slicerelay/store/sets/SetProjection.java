@@ -3,6 +3,7 @@ package dev.slicerelay.store.sets;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.function.Predicate;
 
 /** Restricts office sets to the slots of a {@link SlotMapping}, for one thread, which excludes the writer during each call. */
 public final class SetProjection {
@@ -53,6 +54,28 @@ public final class SetProjection {
             cachedSets.put(set, targets);
         }
         return targets;
+    }
+
+    /**
+     * Returns whether {@code test} accepts the projection of {@code set} or, if that is a union, of one of its parts. It first tries
+     * the part that {@code hint} names, and stores the accepted one there, because neighboring rows share parts.
+     */
+    public boolean matchesAnyPart(int set, Predicate<BitSet> test, int[] hint) {
+        if (!sets.isUnion(set)) {
+            return test.test(projectSet(set));
+        }
+        IntArrayList parts = new IntArrayList(TYPICAL_PART_COUNT);
+        sets.appendParts(set, parts);
+        if (parts.contains(hint[0]) && test.test(projectSet(hint[0]))) {
+            return true;
+        }
+        for (int index = parts.size() - 1; index >= 0; index--) {
+            if (test.test(projectSet(parts.getInt(index)))) {
+                hint[0] = parts.getInt(index);
+                return true;
+            }
+        }
+        return false;
     }
 
     private BitSet projectUnion(int union) {
