@@ -25,6 +25,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -61,8 +62,12 @@ final class EdgeFeedTest {
         String southName = createLongName("south");
         String movedName = createLongName("moved");
         String laterName = createLongName("later");
-        fixture.commitSql("INSERT INTO customer VALUES (8, 1, '%s'), (9, 3, '%s'), (10, 2, '%s')"
-                .formatted(northName, southName, movedName));
+        fixture.commitSql(String.format(
+                Locale.ROOT,
+                "INSERT INTO customer VALUES (8, 1, '%s'), (9, 3, '%s'), (10, 2, '%s')",
+                northName,
+                southName,
+                movedName));
         EdgeProcess north = edges.startEdge(RegionSchema.NORTH);
         EdgeProcess south = edges.startEdge(RegionSchema.SOUTH);
         for (String officeId : List.of("1", "2", "3")) {
@@ -71,17 +76,22 @@ final class EdgeFeedTest {
         fixture.awaitExactSlices();
 
         for (int step = 0; step < 12; step++) {
-            fixture.commitSql(
-                    "UPDATE customer SET branch_id = %d, name = 'Gus %d' WHERE id = 7; UPDATE sale SET product_id = %d; DELETE FROM branch_list; INSERT INTO branch_list VALUES (%d, 1), (2, 2)"
-                            .formatted(1 + step % 3, step, 1 + step % 6, 1 + 2 * (step % 2)));
+            fixture.commitSql(String.format(
+                    Locale.ROOT,
+                    "UPDATE customer SET branch_id = %d, name = 'Gus %d' WHERE id = 7; UPDATE sale SET product_id = %d; DELETE FROM branch_list; INSERT INTO branch_list VALUES (%d, 1), (2, 2)",
+                    1 + step % 3,
+                    step,
+                    1 + step % 6,
+                    1 + 2 * (step % 2)));
         }
         fixture.awaitExactSlices();
         assertThat(readFiles(north)).contains(northName, movedName).doesNotContain(southName);
         assertThat(readFiles(south)).contains(southName).doesNotContain(northName, movedName);
 
-        fixture.commitSql(
-                "UPDATE branch SET region = 'south east' WHERE id = 2; INSERT INTO customer VALUES (11, 2, '%s')"
-                        .formatted(laterName));
+        fixture.commitSql(String.format(
+                Locale.ROOT,
+                "UPDATE branch SET region = 'south east' WHERE id = 2; INSERT INTO customer VALUES (11, 2, '%s')",
+                laterName));
         fixture.awaitExactSlices();
         assertThat(readFiles(north)).doesNotContain(laterName);
         EdgeFixture.awaitLog(north, "Erased the rows");
@@ -226,7 +236,10 @@ final class EdgeFeedTest {
     void hundredsOfFirstLoadsCrossTheUplinkOnce() {
         int officeCount = 200;
         fixture.commitSql(
-                "INSERT INTO branch SELECT n, 'north' FROM generate_series(100, %d) n;".formatted(99 + officeCount)
+                String.format(
+                                Locale.ROOT,
+                                "INSERT INTO branch SELECT n, 'north' FROM generate_series(100, %d) n;",
+                                99 + officeCount)
                         + " INSERT INTO branch_list SELECT id, 1 FROM branch WHERE id >= 100;"
                         + " UPDATE product SET name = (SELECT string_agg(md5(id || '.' || part), '') FROM generate_series(1, 1000) part)");
         cluster.createAllTokens();
