@@ -17,6 +17,7 @@ public final class FaultWarnings {
             "Connection is not available, request timed out",
             "This connection has been closed",
             "Connection is closed",
+            "PGStream is closed",
             "Database connection failed when",
             "terminating connection due to",
             "the database system is");
