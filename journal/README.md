@@ -3,7 +3,7 @@
 Each entry records one decision or investigation: the problem, the options with their measurements, and what failed.
 Its figures describe the code of that time. The [manual](../README.md#manual) describes the present product, and
 [performance.md](../docs/performance.md) has the current figures.
-[guarantees.md](../docs/guarantees.md) defines the promises P1 to P6.
+[guarantees.md](../docs/guarantees.md) defines the promises P1 to P8.
 
 ## Source and capture
 
@@ -58,8 +58,16 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Pacing large transfers by the uplink's queueing delay](uplink-pacing.md)
 - [Continuing a transfer on any relay](transfer-progress.md)
 
+## Edges and office writes
+
+- [Feeding an edge](edge-feed.md)
+- [What an edge may know and say](edge-trust.md)
+- [The outbox, its merged views and its upload](outbox.md)
+- [Deciding office writes at the source](office-writes-source.md)
+
 ## Office
 
+- [Row identity by proof or declaration](row-identity.md)
 - [Applying deliveries, and isolating refused rows](office-apply.md)
 - [Saving the local values of removed rows](local-values.md)
 - [Local triggers that write replicated values](trigger-guards.md)
@@ -94,6 +102,9 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 
 ## Tests and reviews
 
+- [Limits that remain, and why](forced-limits.md)
+- [Checks that had been eased, and unexplained failures](restored-checks.md)
+- [The fault test met a damaged file of saved pauses](fault-test-damaged-pauses.md)
 - [Merging sorted changes into SQLite's b-trees](btree-merge.md)
 - [Deliveries as page merges](page-merge.md)
 - [Fewer passes in a page merge](merge-passes.md)
