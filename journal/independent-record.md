@@ -39,8 +39,12 @@ All ran on 16 cores of a machine with a load average between 40 and 130, where a
 | 4ee4613a | `libraries` 205, tills, edges | 30 | 3,620 | 10,111 | Failed: 3, 5 and 6 |
 | 0c0c0bb3 with the fix of 6 | `wholesale` 206, tills, edges | 62 | 3,611 | 12,434 | Passed |
 | b1b823e0 | `depots` 102, edges | 32 | 725 | | Failed: the recreated office below, and the unlisted text "PGStream is closed" of a lost connection |
+| b1b823e0 | `libraries` 205, tills, edges | 31 | 2,728 | 8,210 | Failed: 10 |
 
-No run had a wrong office state, or a lost, duplicated or partial write.
+With both `edge-*` defects planted in one build, 372 of 469 states were in violation. The `write-*` defects are in `testkit/planted-bugs`, and unit tests plant
+one defect for each check of writes.
+
+No run of the product had a wrong office state, or a lost, duplicated or partial write.
 
 ## What broke
 
@@ -54,6 +58,8 @@ No run had a wrong office state, or a lost, duplicated or partial write.
 8. Twice, `wait` timed out for offices behind edges. In the second run an edge had needed 30 s to start. In the first, three offices were applying
    deliveries all the time, and the count of current offices also fell during the second. **The cause was not found.**
 9. The test was wrong: it did not allow `unproven_reference` for a forbidden write, and a till locked the empty file before the office's first start.
+10. **Open:** after a split brain, one write of a device was again applied before an earlier, lost one, although 393526f2 was in the build. Three devices
+    also needed over 60 s to send their lost writes again, at a load average of 150.
 
 ## Not covered
 
