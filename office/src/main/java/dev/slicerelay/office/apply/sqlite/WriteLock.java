@@ -76,6 +76,7 @@ final class WriteLock {
         DB database = ((SQLiteConnection) session.getConnection()).getDatabase();
         database.busy_timeout(POLL_TIMEOUT_MILLIS);
         long startNanos = System.nanoTime();
+        OptionalLong dataVersion = OptionalLong.empty();
         try {
             for (long listenerMillis = LISTENER_INTERVAL_MILLIS; ; ) {
                 try {
@@ -90,11 +91,30 @@ final class WriteLock {
                     if (waitedMillis >= listenerMillis) {
                         listenerMillis = waitedMillis + LISTENER_INTERVAL_MILLIS;
                         waitListener.run();
+                        // An application that commits and takes the lock again leaves gaps of microseconds, which sleeping polls miss.
+                        OptionalLong previousVersion = dataVersion;
+                        dataVersion = readDataVersion();
+                        boolean hasCommits = previousVersion.isPresent()
+                                && dataVersion.isPresent()
+                                && !dataVersion.equals(previousVersion);
+                        database.busy_timeout(hasCommits ? 0 : POLL_TIMEOUT_MILLIS);
                     }
                 }
             }
         } finally {
             database.busy_timeout(SqliteSessions.BUSY_TIMEOUT_MILLIS);
+        }
+    }
+
+    /** Returns nothing while another connection excludes readers too. */
+    private OptionalLong readDataVersion() throws SQLException {
+        try {
+            return OptionalLong.of(session.queryLong("PRAGMA data_version"));
+        } catch (SQLException e) {
+            if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
+                throw e;
+            }
+            return OptionalLong.empty();
         }
     }
 
