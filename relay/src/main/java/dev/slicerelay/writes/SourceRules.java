@@ -62,6 +62,14 @@ record SourceRules(
             return current;
         }
 
+        /** Remembers no refusal, so that background work during an {@code init} cannot fail an upload after it. */
+        synchronized SourceRules getRulesForMaintenance() throws SQLException {
+            if (current == null) {
+                current = readRules(source);
+            }
+            return current;
+        }
+
         @SuppressWarnings("ReferenceEquality")
         synchronized void discardRules(SourceRules outdated) {
             if (current == outdated) {

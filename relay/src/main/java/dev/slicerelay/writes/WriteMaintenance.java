@@ -73,7 +73,7 @@ final class WriteMaintenance {
     private void runPeriod(long period) {
         try {
             history.followChanges();
-            SourceRules rules = cache.getRules();
+            SourceRules rules = cache.getRulesForMaintenance();
             try (Connection connection = source.getConnection()) {
                 requireCurrent(connection, rules);
                 deleteSettledReceipts(connection, rules, period);
