@@ -111,6 +111,41 @@ Commit bfc15040 ran `peak,reassignment,peak`. The source also logged slow statem
 The closure, the transfers' order, the merge and the first load have changed since. Only `full-fleet` can show which stage is now the longest, whether the first load
 reaches 300 s, whether the lag at peak load is back below that of 0.3.0, what a move takes behind an uplink of 1 Gbit/s, and whether the source decides 12,000 row writes a second.
 
+Commit f257eab8 ran `full-fleet --seed 2701`, as before. Ten offices were exact, and no node logged a warning. **The median move took 7.1 s.** The limit is still about 2.5 s.
+
+| Seconds until half, 90% and all of the offices had | The first message | The last chunk | Committed | Other offices' p99 lag |
+|---|---|---|---|---|
+| Move 1 | 1.9, 2.1, 2.3 | 3.5, 4.5, 4.7 | 5.3, 6.8, **8.3** | 1.9 |
+| Move 2 | 0.8, 0.9, 1.0 | 1.8, 2.2, 2.5 | 3.5, 5.1, **6.3** | 0.9 |
+| Move 3 | 1.0, 1.1, 1.2 | 2.1, 3.6, 3.8 | 3.8, 4.8, **5.5** | 1.1 |
+| Move 4 | 1.0, 1.3, 1.4 | 2.1, 3.0, 3.2 | 3.9, 5.2, **7.2** | 1.2 |
+| Move 5 | 0.9, 1.0, 1.2 | 2.0, 2.3, 2.5 | 3.7, 5.3, **7.1** | 1.0 |
+| Move 6 | 0.8, 1.1, 1.1 | 1.6, 2.6, 2.8 | 3.5, 5.2, **7.2** | 0.9 |
+
+Half, 90% and all of the machines had committed after 3.6–5.6, 4.7–6.3 and 5.5–8.3 s.
+
+| Until 90% had committed | User | Kernel | Disk wait | Idle | Taken by the host | Traffic of one machine |
+|---|---|---|---|---|---|---|
+| Office machines | 25–31% | 15–18% | 4–5% | 45–53% | 2–3% | 0.9–1.0 GB read, 0.9–1.0 GB written, 37–38 MB received |
+| The first relay | 31–39% | 11–14% | 0% | 22–54% | 3–30% | 0.6 GB sent |
+| The source | 31–36% | 33–36% | 2–3% | 15–29% | 0–15% | 0.6–1.1 GB written |
+
+- **The tail is now the offices' CPU.** In four moves the last machine had 10 to 12 moving offices, and needed 3.9–4.7 s after its last chunk. It was idle only before the data arrived, and
+  waited for its disk 1–2% of the time. In move 6 a machine with two offices lost 46% of its CPU to its host. In move 3 a relay lost 30%, and the last chunk came late.
+- For 5 s, such a machine must start merging at the first chunk, and spend about 1 CPU-s on each office where it now spends 1.7 to 2, with its live deliveries.
+- **The first second** is the relay's closure. Every live change waits behind it, which sets the other offices' p99.
+- **Lag at peak load** had a p99 of 491 ms, and 236 ms just after a restart of every node. The worst office's p99 was 2.0 and 5.6 s; that cause is open.
+- **The first load** took 327 s. No local write of 207,512 failed, and the longest waited 2.1 s. An office's resident memory reached 110 MiB.
+
+A second run on the same nodes compared six offices, and had no warning, failover or failed local write.
+
+| | Result |
+|---|---|
+| Offices write 11,918 rows a second, and head office none | Applied after a median of 82 ms, with a p99 of 245 ms and none rejected. The source used 2.6 cores, and had exactly the orders that offices saw applied. |
+| Moves behind 1 Gbit/s with a round trip of 40 ms, where the bytes need 16 s | 20.2, 20.4, 19.7, 20.0, **35.8** and 21.8 s. Other offices' p99 lag was 0.7–1.5 s. |
+
+In the slow move, 90% of the offices had their last chunk after 16.2 s as usual, and the rest after up to 34 s. The cause is open; the uplink window is the first suspect.
+
 ## Why the journal reads were slow
 
 A later profile at full size found the source saturated by the workload itself, with a run queue of 50 to 100, while all relays cost it 0.45 cores. Sampled journal reads had run
