@@ -112,10 +112,13 @@ final class ReferenceChecks {
                 + " " + alias + " WHERE " + formatJoin(key, ROW_ALIAS, alias) + " AND (" + condition + ")"
                 + (needsSelection ? " FOR SHARE)" : ")");
         String keyText = formatKeyText(parent, alias);
-        String isOwn = keyText == null
+        UnaryOperator<String> testOwnRecord = condition -> keyText == null
                 ? "false"
                 : "EXISTS (SELECT FROM slicerelay.inserted_row own WHERE own.table_id = " + parent.id()
-                        + " AND own.row_key = " + keyText + " COLLATE \"C\" AND own.office_id = $1)";
+                        + " AND own.row_key = " + keyText + " COLLATE \"C\" AND own.office_id = $1 AND " + condition
+                        + ")";
+        String isOwn =
+                testOwnRecord.apply("own.office_identity IS NOT DISTINCT FROM " + WriteRules.OFFICE_IDENTITY_SQL);
         String isQualified = "false";
         String isSelectedAnywhere = "false";
         if (parentIndex >= 0) {
@@ -134,12 +137,19 @@ final class ReferenceChecks {
             insert +=
                     testParent.apply(isOwn) + " AND (" + membership.formatSelected(index, ROW_ALIAS) + ") IS NOT TRUE";
         }
+        // One statement writes a row and its record, so their xmin is equal until the row is updated or replaced.
+        String hasOtherVersion = testOwnRecord.apply("NOT own.xmin = " + alias + ".xmin");
+        String isOutsideSlice = index < 0 ? "true" : "(" + membership.formatInSlice(index, ROW_ALIAS) + ") IS NOT TRUE";
         return new WriteRules.ReferenceTests(
                 insert,
                 update,
                 index < 0 || isSelectedAnywhere.equals("false")
                         ? null
-                        : noParentTest + testParent.apply(isUnassigned + " OR " + isQualified));
+                        : noParentTest + testParent.apply(isUnassigned + " OR " + isQualified),
+                keyText == null || index < 0 || parentIndex < 0
+                        ? null
+                        : noParentTest + testParent.apply("NOT " + hasOtherVersion + " OR " + isQualified) + " OR "
+                                + isOutsideSlice);
     }
 
     private boolean selectsChildren(Reference reference) {

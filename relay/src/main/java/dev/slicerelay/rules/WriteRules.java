@@ -30,6 +30,10 @@ public record WriteRules(
         List<String> functionNames) {
     public static final String ROW_ALIAS = "target";
 
+    /** The identity of the office {@code $1}, which changes when its id passes to a new branch. */
+    public static final String OFFICE_IDENTITY_SQL =
+            "(SELECT max(entry.value ->> 'identity') FROM slicerelay.control_entry entry WHERE entry.kind = 'office' AND entry.office_id = $1)";
+
     public Optional<WritableTable> findTable(long tableId) {
         return tables.stream().filter(table -> table.id == tableId).findFirst();
     }
@@ -149,9 +153,14 @@ public record WriteRules(
      * Whether a row references nothing, or a row that the office may name.
      *
      * @param defaultSql for a value from a default, which may name any row that is not another office's; null if it always holds
+     * @param ownVersionSql follows {@code insertSql} or {@code updateSql}. It fails if an own row would enter the slice, and is no longer
+     *     the version that the office inserted, so that its key may have been reused. Null if it always holds.
      */
     public record ReferenceTests(
-            String insertSql, String updateSql, @Nullable String defaultSql) {}
+            String insertSql,
+            String updateSql,
+            @Nullable String defaultSql,
+            @Nullable String ownVersionSql) {}
 
     /**
      * Keeps a written value from selecting rows whose declared reference had no parent until then.

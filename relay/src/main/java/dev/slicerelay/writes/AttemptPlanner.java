@@ -58,7 +58,8 @@ final class AttemptPlanner {
                             (operation, reference, values) -> proveReference(
                                     attempt, operation, reference, hasLedger ? values : List.of(), searchesLedger),
                             isLost,
-                            attempt.isWaived(Cause.DROPPED_COLUMN)));
+                            attempt.isWaived(Cause.DROPPED_COLUMN),
+                            attempt.isWaived(Cause.UNPROVEN_REFERENCE)));
         } catch (RejectedException e) {
             attempt.rejection = e.getRejection();
         } catch (CompletionException e) {

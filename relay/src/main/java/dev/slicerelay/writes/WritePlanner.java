@@ -1,6 +1,7 @@
 package dev.slicerelay.writes;
 
 import static dev.slicerelay.io.Statements.quoteIdentifier;
+import static dev.slicerelay.rules.WriteRules.OFFICE_IDENTITY_SQL;
 import static dev.slicerelay.rules.WriteRules.ROW_ALIAS;
 import static dev.slicerelay.writes.Rejection.quoteText;
 
@@ -49,13 +50,15 @@ final class WritePlanner {
      *
      * @param mayNameLostKeys whether it was made in a history that the source has lost
      * @param omitsDroppedColumns whether an operator has accepted the loss of their values
+     * @param acceptsUnprovenReferences whether an operator has accepted that a referenced key may have been reused
      */
     record Context(
             String officeId,
             NameScope names,
             ReferenceProver prover,
             boolean mayNameLostKeys,
-            boolean omitsDroppedColumns) {}
+            boolean omitsDroppedColumns,
+            boolean acceptsUnprovenReferences) {}
 
     /** {@code table} is null for a call and for a delete, whose rows produce no further value. */
     private record PlannedOperation(
@@ -127,9 +130,11 @@ final class WritePlanner {
         step.setTemplate(array -> table.keyTextSql() == null
                 ? insert + array
                 : "WITH written(outputs, row_key) AS (" + insert + array + ", " + table.keyTextSql()
-                        + "), recorded AS (INSERT INTO slicerelay.inserted_row (table_id, row_key, office_id) SELECT "
-                        + table.id() + ", row_key, $1 FROM written ON CONFLICT (table_id, row_key)"
-                        + " DO UPDATE SET office_id = $1, inserted_at = now()) SELECT outputs FROM written");
+                        + "), recorded AS (INSERT INTO slicerelay.inserted_row (table_id, row_key, office_id, office_identity) SELECT "
+                        + table.id() + ", row_key, $1, " + OFFICE_IDENTITY_SQL
+                        + " FROM written ON CONFLICT (table_id, row_key)"
+                        + " DO UPDATE SET office_id = $1, office_identity = excluded.office_identity, inserted_at = now())"
+                        + " SELECT outputs FROM written");
         PlannedOperation insertion = new PlannedOperation(step, table.id(), table, new ArrayList<>());
         table.columns().stream()
                 .filter(column ->
@@ -165,6 +170,18 @@ final class WritePlanner {
         dependsOnProof |= proof == Proof.DEFERRED;
         if (proof != Proof.PROVEN) {
             addReferenceCheck(step, reference, reference.tests().insertSql(), proof == Proof.DISPROVEN);
+            addKeyReuseCheck(step, reference, reference.tests().ownVersionSql());
+        }
+    }
+
+    private void addKeyReuseCheck(Step step, WrittenReference reference, @Nullable String testSql) {
+        if (testSql != null && !context.acceptsUnprovenReferences) {
+            step.addRowCheck(
+                    testSql,
+                    new Rejection(
+                            Cause.UNPROVEN_REFERENCE,
+                            reference.description() + " would bring a row of table " + reference.parentName()
+                                    + " into this office's slice, and its key may have been reused for another row"));
         }
     }
 
@@ -253,8 +270,10 @@ final class WritePlanner {
         addOfficeChecks(step, table, written.keySet(), false);
         table.references().stream()
                 .filter(reference -> !Collections.disjoint(reference.inputColumnIds(), written.keySet()))
-                .forEach(reference ->
-                        addReferenceCheck(step, reference, reference.tests().updateSql(), true));
+                .forEach(reference -> {
+                    addReferenceCheck(step, reference, reference.tests().updateSql(), true);
+                    addKeyReuseCheck(step, reference, reference.tests().ownVersionSql());
+                });
         addAdoptionChecks(step, table, written.keySet());
         PlannedOperation update = new PlannedOperation(step, table.id(), table, new ArrayList<>());
         table.columns().stream()

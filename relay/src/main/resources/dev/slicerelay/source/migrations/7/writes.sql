@@ -54,6 +54,7 @@ CREATE TABLE IF NOT EXISTS slicerelay.inserted_row (
     table_id bigint,
     row_key text COLLATE "C",
     office_id text NOT NULL,
+    office_identity text,
     inserted_at timestamptz NOT NULL DEFAULT pg_catalog.now(),
     PRIMARY KEY (table_id, row_key)
 );
