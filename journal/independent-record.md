@@ -58,8 +58,10 @@ No run of the product had a wrong office state, or a lost, duplicated or partial
 8. Twice, `wait` timed out for offices behind edges. In the second run an edge had needed 30 s to start. In the first, three offices were applying
    deliveries all the time, and the count of current offices also fell during the second. **The cause was not found.**
 9. The test was wrong: it did not allow `unproven_reference` for a forbidden write, and a till locked the empty file before the office's first start.
-10. **Open:** after a split brain, one write of a device was again applied before an earlier, lost one, although 393526f2 was in the build. Three devices
-    also needed over 60 s to send their lost writes again, at a load average of 150.
+10. After a split brain, one write of a device was again applied before an earlier, lost one, although 393526f2 was in the build. The device had
+    reconnected to an edge that was moving to the new history, and a batch had no position before the connection's first settlement. Each batch
+    now has the office's present position; the fault test has not run with that fix. **Open:** three devices also needed over 60 s to send their
+    lost writes again, at a load average of 150.
 
 ## Not covered
 

@@ -51,7 +51,14 @@ final class WriteMaintenance {
 
     /** Thread-safe. */
     void settleReceipts(Device device, Settlement settlement) {
-        if (settlement.number() > 0 && !settlement.equals(reportedSettlements.put(device, settlement))) {
+        if (settlement.number() <= 0) {
+            return;
+        }
+        // Each batch repeats the number with a later horizon, which needs no further DELETE.
+        Settlement previous = reportedSettlements.put(device, settlement);
+        if (previous == null
+                || previous.number() != settlement.number()
+                || previous.position().epoch() != settlement.position().epoch()) {
             dueSettlements.put(device, settlement);
         }
     }

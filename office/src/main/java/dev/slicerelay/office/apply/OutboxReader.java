@@ -22,6 +22,9 @@ public interface OutboxReader extends AutoCloseable {
 
     long countPendingWrites();
 
+    /** Returns the office's position, which includes every receipt that an earlier call has seen. */
+    Position readPosition();
+
     /** Returns the write, unless the outbox no longer has it. */
     Optional<OfficeWrite> findWrite(long nonce);
 

@@ -193,7 +193,10 @@ final class WriteUploader implements AutoCloseable {
         }
         Settlement latest = settlement;
         if (!writes.isEmpty() || latest.number() > sentSettledNumber) {
-            WriteBatch batch = environment.signers().get().signBatch(streamId, nextBatchIndex, writes, latest);
+            // The scan omits the writes that have receipts. The position is read after it, so that a source without
+            // one of those receipts lacks the position too, and refuses the batch.
+            Settlement current = new Settlement(latest.number(), outbox.readPosition());
+            WriteBatch batch = environment.signers().get().signBatch(streamId, nextBatchIndex, writes, current);
             List<Long> nonces = writes.stream().map(OfficeWrite::nonce).toList();
             OpenBatch open = new OpenBatch(nextBatchIndex++, nonces, batch.computeWeight(), nowMillis);
             openBatches.add(open);

@@ -212,6 +212,11 @@ class WriteUploaderTest {
         }
 
         @Override
+        public Position readPosition() {
+            return Position.NONE;
+        }
+
+        @Override
         public Optional<OfficeWrite> findWrite(long nonce) {
             return Optional.ofNullable(pending.get(nonce));
         }

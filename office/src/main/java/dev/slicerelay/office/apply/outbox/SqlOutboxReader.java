@@ -96,6 +96,21 @@ public final class SqlOutboxReader implements OutboxReader {
     }
 
     @Override
+    public Position readPosition() {
+        try {
+            return session
+                    .queryList(
+                            "SELECT epoch, horizon, created_micros FROM _slicerelay_state",
+                            result -> new Position(result.getLong(1), result.getLong(2), result.getLong(3)))
+                    .stream()
+                    .findAny()
+                    .orElse(Position.NONE);
+        } catch (SQLException e) {
+            throw convertError(e);
+        }
+    }
+
+    @Override
     public Optional<OfficeWrite> findWrite(long nonce) {
         try {
             return session.queryList(WRITE_QUERY, result -> readWrite(nonce, result), nonce).stream()

@@ -10,6 +10,9 @@ import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.office.apply.OutboxReader;
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
+import dev.slicerelay.office.outbox.OutboxSession;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.WriteSigner;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -17,6 +20,8 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -208,6 +213,56 @@ class OutboxTest extends OutboxTestBase {
         List<OfficeWrite> writes = readPendingWrites();
         assertThat(writes).extracting(OfficeWrite::lostResult).containsExactly("[{\"id\": 5}]", "[]", null);
         assertThat(writes.getFirst().position()).isEqualTo(restorePoint);
+    }
+
+    /** A relay refuses a batch whose position the source has lost, and with it the receipts of the writes that the batch omits. */
+    @Test
+    void batchHasAPositionThatIncludesTheReceiptsOfEarlierWrites() throws SQLException {
+        deliverChanges();
+        insertWrite("first", "[]");
+        deliverChanges(formatReceipt("first", "applied", "null", "[]"));
+        insertWrite("second", "[]");
+        List<Message.WriteBatch> batches = new ArrayList<>();
+        List<IntSupplier> tasks = new ArrayList<>();
+        AtomicLong clockMillis = new AtomicLong();
+        OutboxSession session = new OutboxSession(
+                office.getDatabase(),
+                new OutboxSession.Environment(
+                        () -> clockMillis.addAndGet(1_000),
+                        () -> 1,
+                        () -> new WriteSigner("A", "ab".repeat(32)),
+                        (task, cleanup) -> {
+                            tasks.add(task);
+                            return new OutboxSession.Poller.Handle() {
+                                @Override
+                                public void stopPolling() {
+                                    cleanup.run();
+                                }
+                            };
+                        }));
+        session.onWelcome(new Message.Welcome(null), message -> batches.add((Message.WriteBatch) message));
+        try {
+            // The uploader runs before the connection's first settlement.
+            tasks.getFirst().getAsInt();
+            Position firstPosition = office.getDatabase().getReport().position();
+
+            // A receipt arrives after the latest settlement.
+            session.settleIfDue();
+            deliverChanges(formatReceipt("second", "applied", "null", "[]"));
+            insertWrite("third", "[]");
+            tasks.getFirst().getAsInt();
+
+            assertThat(batches)
+                    .flatExtracting(Message.WriteBatch::writes)
+                    .extracting(OfficeWrite::writeId)
+                    .containsExactly("second", "third");
+            assertThat(batches)
+                    .extracting(batch -> batch.settlement().position())
+                    .containsExactly(
+                            firstPosition, office.getDatabase().getReport().position());
+        } finally {
+            session.onDisconnected();
+        }
     }
 
     @Test
