@@ -72,3 +72,9 @@ One office's backlog is decided by one backend at a time, because its writes are
 The aim was 30 s for 100,000, and these runs miss it. The backend's own CPU time is 72% of the first row, so planning the next transaction
 during the present one, or larger transactions, could gain 28% at most. The rest needs fewer index entries and triggers for each write: the
 log, the receipt with its journal record, and `inserted_row` add three rows and seven index entries to a sale's three rows.
+
+## A key that is reused within one batch
+
+The ledger sees a delete and an insert of one key in one batch as an update, so an earlier position can prove a reference to another branch's new row.
+[Rejecting every such pull](reject-foreign-pulls.patch) closes most of that, but also rejects an honest offline order whose customer has been reassigned, if the order stays in
+the slice by its own office column. That case is far more common, so the patch was left out. An exact fix needs the batch to record its deletes.

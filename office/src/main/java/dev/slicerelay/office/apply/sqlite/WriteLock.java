@@ -91,7 +91,8 @@ final class WriteLock {
                     if (waitedMillis >= listenerMillis) {
                         listenerMillis = waitedMillis + LISTENER_INTERVAL_MILLIS;
                         waitListener.run();
-                        // An application that commits and takes the lock again leaves gaps of microseconds, which sleeping polls miss.
+                        // An application that commits and takes the lock again leaves gaps of microseconds, which
+                        // sleeping polls miss.
                         OptionalLong previousVersion = dataVersion;
                         dataVersion = readDataVersion();
                         boolean hasCommits = previousVersion.isPresent()
