@@ -243,14 +243,14 @@ class OutboxTest extends OutboxTestBase {
         session.onWelcome(new Message.Welcome(null), message -> batches.add((Message.WriteBatch) message));
         try {
             // The uploader runs before the connection's first settlement.
-            tasks.getFirst().getAsInt();
+            var _ = tasks.getFirst().getAsInt();
             Position firstPosition = office.getDatabase().getReport().position();
 
             // A receipt arrives after the latest settlement.
             session.settleIfDue();
             deliverChanges(formatReceipt("second", "applied", "null", "[]"));
             insertWrite("third", "[]");
-            tasks.getFirst().getAsInt();
+            var _ = tasks.getFirst().getAsInt();
 
             assertThat(batches)
                     .flatExtracting(Message.WriteBatch::writes)
