@@ -1,10 +1,13 @@
 package dev.slicerelay.benchmark.deploy;
 
+import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OutboxReader;
+import dev.slicerelay.protocol.AppliedWrite;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
@@ -13,6 +16,7 @@ import dev.slicerelay.protocol.RowBlock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -131,6 +135,46 @@ final class ChecksumDatabase implements OfficeDatabase {
             if (loadedTables.contains(schema.getTable(table).name())) {
                 throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
             }
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    @Override
+    public OutboxReader openOutbox() {
+        return new EmptyOutbox();
+    }
+
+    private final class EmptyOutbox implements OutboxReader {
+        @Override
+        public long readVersion() {
+            return 0;
+        }
+
+        @Override
+        public List<Long> listPendingNonces(int limit) {
+            return List.of();
+        }
+
+        @Override
+        public long countPendingWrites() {
+            return 0;
+        }
+
+        @Override
+        public Position readPosition() {
+            return position;
+        }
+
+        @Override
+        public Optional<OfficeWrite> findWrite(long nonce) {
+            return Optional.empty();
+        }
+
+        @Override
+        public List<AppliedWrite> listLostWrites(List<Position> epochEnds) {
+            return List.of();
         }
 
         @Override

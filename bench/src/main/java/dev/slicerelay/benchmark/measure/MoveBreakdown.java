@@ -5,7 +5,9 @@ import dev.slicerelay.finvale.Transaction.Commit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Where the time of one move went: when offices and machines passed each phase, and what the machines did meanwhile. */
@@ -55,9 +57,12 @@ public final class MoveBreakdown {
                         officeMachines.stream().map(OfficeMachine::report).toList(), untilNinetyPercent));
         observations.getMachines().stream()
                 .filter(report -> report.deliveries().isEmpty())
-                .sorted(Comparator.comparing(MachineReport::name))
-                .forEach(report ->
-                        usage.set(report.name(), MachineCounters.describeUsage(List.of(report), untilNinetyPercent)));
+                .collect(Collectors.groupingBy(
+                        report -> report.name().startsWith("edge-") ? "edge machines" : report.name(),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .forEach(
+                        (name, reports) -> usage.set(name, MachineCounters.describeUsage(reports, untilNinetyPercent)));
         officeMachines.stream()
                 .limit(LAST_MACHINE_COUNT)
                 .map(this::describeMachine)
