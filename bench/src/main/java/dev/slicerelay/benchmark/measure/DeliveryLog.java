@@ -4,10 +4,13 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.slicerelay.testkit.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.RandomAccess;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The deliveries that one office has committed, in order. */
@@ -25,6 +28,47 @@ public record DeliveryLog(List<Entry> entries) {
             long byteCount,
             long beginMicros,
             @Nullable Long receivedMicros) {}
+
+    public DeliveryLog {
+        entries = new PackedEntries(entries);
+    }
+
+    /** Stores entries in one array, because a run with 20,000 offices has tens of millions. */
+    private static final class PackedEntries extends AbstractList<Entry> implements RandomAccess {
+        private static final int FIELD_COUNT = 6;
+        private static final long ABSENT = Long.MIN_VALUE;
+
+        private final long[] fields;
+
+        PackedEntries(List<Entry> entries) {
+            fields = entries.stream()
+                    .flatMapToLong(entry -> LongStream.of(
+                            entry.horizon(),
+                            entry.commitMicros(),
+                            entry.rowCount(),
+                            entry.byteCount(),
+                            entry.beginMicros(),
+                            Objects.requireNonNullElse(entry.receivedMicros(), ABSENT)))
+                    .toArray();
+        }
+
+        @Override
+        public Entry get(int index) {
+            int offset = index * FIELD_COUNT;
+            return new Entry(
+                    fields[offset],
+                    fields[offset + 1],
+                    fields[offset + 2],
+                    fields[offset + 3],
+                    fields[offset + 4],
+                    fields[offset + 5] == ABSENT ? null : fields[offset + 5]);
+        }
+
+        @Override
+        public int size() {
+            return fields.length / FIELD_COUNT;
+        }
+    }
 
     /** Reads the complete lines of {@code file}, and adds {@code clockOffsetMicros} to their times. */
     public static DeliveryLog readFile(Path file, long clockOffsetMicros) {
