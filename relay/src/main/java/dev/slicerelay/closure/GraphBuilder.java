@@ -99,16 +99,28 @@ final class GraphBuilder {
         Layer target = getLayer(key);
         List<Runnable> connectors = new ArrayList<>();
         for (Rule rule : plan.listRules(key.table())) {
-            RuleMask mask = openMask(rule);
-            Flow flow = switch (rule.selector()) {
-                case Rule.AllOffices _, Rule.OfficeColumn _ -> null;
-                case Rule.ChildOf(int foreignKey) ->
-                    new Flow.ToChildren(
-                            getLayer(requireNonNull(plan.findSource(rule))), target, openEdge(foreignKey), mask);
-                case Rule.ParentOf(int foreignKey) ->
-                    openFlowToParent(requireNonNull(plan.findSource(rule)), key, foreignKey, mask, nameMask(rule));
-            };
-            connectors.add(flow == null ? () -> target.seeds.add(mask) : () -> target.addInput(flow));
+            List<RuleMask> seeds = new ArrayList<>();
+            List<Flow> flows = new ArrayList<>();
+            for (Rule.BasicSelector selector : rule.listSelectors()) {
+                RuleMask mask = openMask(rule, selector);
+                switch (selector) {
+                    case Rule.AllOffices _, Rule.OfficeColumn _ -> seeds.add(mask);
+                    case Rule.ChildOf link ->
+                        flows.add(new Flow.ToChildren(
+                                getLayer(plan.getSource(link)), target, openEdge(link.foreignKey()), mask));
+                    case Rule.ParentOf link ->
+                        flows.add(openFlowToParent(
+                                plan.getSource(link), key, link.foreignKey(), mask, nameMask(rule, link)));
+                }
+            }
+            connectors.add(() -> {
+                if (rule.selector() instanceof Rule.AllOf) {
+                    target.addIntersection(new Intersection(seeds, flows));
+                } else {
+                    target.seeds.addAll(seeds);
+                    flows.forEach(target::addInput);
+                }
+            });
         }
         return connectors;
     }
@@ -143,12 +155,13 @@ final class GraphBuilder {
                 resources.getWorkers().getWriter());
     }
 
-    private RuleMask openMask(Rule rule) {
+    private RuleMask openMask(Rule wholeRule, Rule.BasicSelector selector) {
+        Rule rule = new Rule(wholeRule.table(), selector, findFilter(wholeRule, selector), wholeRule.line());
         Table table = schema.getTable(rule.table());
         RuleMask mask = openNode(
                 RuleMask.class,
                 Region.Kind.PLAIN,
-                nameMask(rule),
+                nameMask(wholeRule, selector),
                 region -> new RuleMask(region, tables.get(rule.table()), rule, table, offices, nowMicros));
         bindings.add(() -> mask.bindRule(rule, table));
         return mask;
@@ -206,22 +219,44 @@ final class GraphBuilder {
             }
         } else {
             for (Rule rule : plan.listRules(key.table())) {
-                LayerKey source = plan.findSource(rule);
-                inputs.add(nameMask(rule) + (source == null ? "" : identifyLayer(source)));
+                for (Rule.BasicSelector selector : rule.listSelectors()) {
+                    inputs.add(nameMask(rule, selector)
+                            + (selector instanceof Rule.LinkSelector link ? identifyLayer(plan.getSource(link)) : ""));
+                }
             }
         }
         Collections.sort(inputs);
         return identifyLayer(key) + inputs;
     }
 
-    private String nameMask(Rule rule) {
-        String selector = switch (rule.selector()) {
+    /** One mask of an {@code all_of} rule evaluates its filter. The choice must not depend on the order of columns or foreign keys. */
+    private Rule.@Nullable Filter findFilter(Rule rule, Rule.BasicSelector selector) {
+        return describeSelector(rule, selector).equals(describeSelectors(rule).getFirst()) ? rule.filter() : null;
+    }
+
+    private String nameMask(Rule rule, Rule.BasicSelector selector) {
+        return computeName(
+                "mask",
+                tables.get(rule.table()).getId(),
+                describeSelector(rule, selector)
+                        + (rule.selector() instanceof Rule.AllOf ? " in " + describeSelectors(rule) : ""),
+                rule.getFilterSignature());
+    }
+
+    private List<String> describeSelectors(Rule rule) {
+        return rule.listSelectors().stream()
+                .map(selector -> describeSelector(rule, selector))
+                .sorted()
+                .toList();
+    }
+
+    private String describeSelector(Rule rule, Rule.BasicSelector selector) {
+        return switch (selector) {
             case Rule.AllOffices _ -> "all_offices";
             case Rule.OfficeColumn(int column) -> "office_column " + describeColumns(rule.table(), List.of(column));
             case Rule.ChildOf(int key) -> "child_of " + nameEdge(key);
             case Rule.ParentOf(int key) -> "parent_of " + nameEdge(key);
         };
-        return computeName("mask", tables.get(rule.table()).getId(), selector, rule.getFilterSignature());
     }
 
     private String nameEdge(int key) {

@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The layers that a definition needs, their inputs, and their order. It depends on no store. */
 final class GraphPlan {
     /** The selected rows of a table or, if references can add offices to those, its slice. */
     record LayerKey(int table, boolean isSlice) {}
 
+    private final Definition definition;
     private final List<ForeignKey> foreignKeys;
     private final int tableCount;
     private final BitSet universalTables = new BitSet();
@@ -26,6 +26,7 @@ final class GraphPlan {
     private final Map<Integer, List<Integer>> referencesByParent;
 
     GraphPlan(Definition definition) {
+        this.definition = definition;
         foreignKeys = definition.schema().foreignKeys();
         tableCount = definition.schema().tables().size();
         definition.rules().stream().filter(GraphPlan::isUniversal).forEach(rule -> universalTables.set(rule.table()));
@@ -33,11 +34,10 @@ final class GraphPlan {
                 .filter(rule -> isUniversal(rule) || !universalTables.get(rule.table()))
                 .toList();
         rulesByTable = rules.stream().collect(Collectors.groupingBy(Rule::table));
-        for (Rule rule : rules) {
-            if (rule.selector() instanceof Rule.ChildOf(int key)) {
-                keysWithChildLists.set(key);
-            }
-        }
+        rules.stream()
+                .flatMap(rule -> rule.listLinks().stream())
+                .filter(Rule.ChildOf.class::isInstance)
+                .forEach(link -> keysWithChildLists.set(link.foreignKey()));
         // A new slice layer can make the table's own foreign keys significant, so this iterates to a fixed point.
         for (int knownCount = -1; knownCount < referencedTables.cardinality(); ) {
             knownCount = referencedTables.cardinality();
@@ -66,8 +66,8 @@ final class GraphPlan {
         if (universalTables.get(foreignKey.parentTable())) {
             return false;
         }
-        boolean isChildSelectedByParent = listRules(foreignKey.childTable()).stream()
-                .allMatch(rule -> rule.selector().equals(new Rule.ChildOf(key)));
+        boolean isChildSelectedByParent =
+                listRules(foreignKey.childTable()).stream().allMatch(rule -> rule.requiresParent(key));
         boolean isParentSelectedByChild = listRules(foreignKey.parentTable()).stream()
                 .anyMatch(rule -> rule.selector().equals(new Rule.ParentOf(key)) && rule.filter() == null);
         return referencedTables.get(foreignKey.childTable()) || !(isChildSelectedByParent || isParentSelectedByChild);
@@ -92,14 +92,9 @@ final class GraphPlan {
         return new LayerKey(table, referencedTables.get(table));
     }
 
-    /** Returns the layer from which a {@code child_of} or {@code parent_of} rule selects, or null for another rule. */
-    @Nullable
-    LayerKey findSource(Rule rule) {
-        return switch (rule.selector()) {
-            case Rule.AllOffices _, Rule.OfficeColumn _ -> null;
-            case Rule.ChildOf(int key) -> new LayerKey(foreignKeys.get(key).parentTable(), false);
-            case Rule.ParentOf(int key) -> new LayerKey(foreignKeys.get(key).childTable(), false);
-        };
+    /** Returns the layer from which a {@code child_of} or {@code parent_of} selector selects. */
+    LayerKey getSource(Rule.LinkSelector link) {
+        return new LayerKey(definition.getSourceTable(link), false);
     }
 
     /** Returns the layer whose rows bring their parents through {@code foreignKey}. */
@@ -124,7 +119,8 @@ final class GraphPlan {
                     .toList();
         }
         return listRules(layer.table()).stream()
-                .flatMap(rule -> Stream.ofNullable(findSource(rule)))
+                .flatMap(rule -> rule.listLinks().stream())
+                .map(this::getSource)
                 .toList();
     }
 }

@@ -33,6 +33,9 @@ final class Layer extends GraphNode implements AutoCloseable {
     /** The flows into this layer. */
     final List<Flow> inputs = new ArrayList<>();
 
+    /** The {@code all_of} rules, whose flows are among {@link #inputs}. */
+    final List<Intersection> intersections = new ArrayList<>();
+
     /** The multisets of those flows. */
     final List<ChildSets> childSets = new ArrayList<>();
 
@@ -40,6 +43,7 @@ final class Layer extends GraphNode implements AutoCloseable {
     // listed.
     private final List<Flow> externalInputs = new ArrayList<>();
     private final List<Flow> internalInputs = new ArrayList<>();
+    private final List<Intersection> externalIntersections = new ArrayList<>();
     private final List<Flow> externalOutputs = new ArrayList<>();
     private final List<Flow> internalOutputs = new ArrayList<>();
 
@@ -76,6 +80,22 @@ final class Layer extends GraphNode implements AutoCloseable {
 
     /** Connects a flow whose target is this layer. */
     void addInput(Flow flow) {
+        if (connectFlow(flow)) {
+            (isInSameStage(flow.source()) ? internalInputs : externalInputs).add(flow);
+        }
+    }
+
+    /** Connects an intersection of flows whose target is this layer, */
+    void addIntersection(Intersection intersection) {
+        intersection.flows().forEach(this::connectFlow);
+        intersections.add(intersection);
+        if (!intersection.isInternal()) {
+            externalIntersections.add(intersection);
+        }
+    }
+
+    /** Returns false if the flow shares the multisets of an earlier one. */
+    private boolean connectFlow(Flow flow) {
         inputs.add(flow);
         getSourceOutputs(flow).add(flow);
         if (flow instanceof Flow.ToChildren toChildren) {
@@ -86,11 +106,11 @@ final class Layer extends GraphNode implements AutoCloseable {
             toParent.edge().addFlow(toParent);
             toParent.childSets().flows.add(toParent);
             if (childSets.contains(toParent.childSets())) {
-                return;
+                return false;
             }
             childSets.add(toParent.childSets());
         }
-        (isInSameStage(flow.source()) ? internalInputs : externalInputs).add(flow);
+        return true;
     }
 
     @Override
@@ -120,7 +140,7 @@ final class Layer extends GraphNode implements AutoCloseable {
     }
 
     boolean isCyclic() {
-        return !internalInputs.isEmpty();
+        return !internalInputs.isEmpty() || intersections.size() > externalIntersections.size();
     }
 
     List<Flow> getExternalOutputs() {
@@ -233,7 +253,7 @@ final class Layer extends GraphNode implements AutoCloseable {
 
     /** Allows concurrent {@link #updateSets} calls. A layer without seeds and inputs never stores a set. */
     private void reserveRows() {
-        if (!seeds.isEmpty() || !inputs.isEmpty()) {
+        if (!seeds.isEmpty() || !inputs.isEmpty() || !intersections.isEmpty()) {
             setsByRow.reserveLength(Math.min(getRowLimit(), getCoveredRowLimit()));
         }
     }
@@ -271,6 +291,11 @@ final class Layer extends GraphNode implements AutoCloseable {
         // A layer that will replace another takes over its equal sets, which saves their memory and their comparison.
         boolean isPublished = setsByRow.equals(table.rows.sliceSets);
         externalInputs.forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
+        for (Intersection intersection : intersections) {
+            intersection
+                    .flows()
+                    .forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
+        }
         for (int index = start; index < end; index++) {
             int oldSet = group.oldSets()[index];
             addInputs(rows[index], false, worker);
@@ -317,6 +342,10 @@ final class Layer extends GraphNode implements AutoCloseable {
         }
         for (int index = 0; usesInternalInputs && index < internalInputs.size(); index++) {
             internalInputs.get(index).addInput(row, worker);
+        }
+        List<Intersection> usedIntersections = usesInternalInputs ? intersections : externalIntersections;
+        for (int index = 0; index < usedIntersections.size(); index++) {
+            usedIntersections.get(index).addInput(row, worker);
         }
     }
 
@@ -371,6 +400,7 @@ final class Layer extends GraphNode implements AutoCloseable {
         resources.getWorkers().processRanges(toRow - alignedRow, LOADED_ROWS_PER_TASK, (worker, first, end) -> {
             int firstRow = Math.max(fromRow, alignedRow + first);
             if (seeds.isEmpty()
+                    && intersections.isEmpty()
                     && inputs.size() == 1
                     && inputs.getFirst() instanceof Flow.ToChildren flow
                     && flow.mask().isConstant) {

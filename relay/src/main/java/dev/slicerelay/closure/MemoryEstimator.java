@@ -1,7 +1,5 @@
 package dev.slicerelay.closure;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.closure.GraphPlan.LayerKey;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
@@ -94,21 +92,33 @@ final class MemoryEstimator {
         }
         for (Rule rule : layer.isSlice() ? List.<Rule>of() : plan.listRules(layer.table())) {
             byteCount += RuleMask.isConstant(rule) ? 0 : singletonBytes * getRowCount(layer.table());
-            switch (rule.selector()) {
-                case Rule.AllOffices _, Rule.OfficeColumn _ -> {
-                    inheritedCount = Math.max(inheritedCount, 1);
-                    setBytes = Math.max(setBytes, singletonBytes);
-                }
-                case Rule.ParentOf(int key) -> childrenByKey.put(key, requireNonNull(plan.findSource(rule)));
-                case Rule.ChildOf(int key) -> {
-                    edges.add(key);
-                    double parentCount = getMeanOfficeCount(requireNonNull(plan.findSource(rule)));
-                    inheritedCount = Math.max(inheritedCount, parentCount);
-                    // The pages whose rows have one parent take no memory.
-                    setBytes = Math.max(
-                            setBytes,
-                            Math.min(1, 2 * estimateEdgeBytes(key))
-                                    * (parentCount > 1 ? Integer.BYTES : singletonBytes));
+            if (rule.selector() instanceof Rule.AllOf
+                    && rule.listOfficeColumns().isEmpty()) {
+                // Each row may have a set of its own.
+                double memberCount = rule.listLinks().stream()
+                        .mapToDouble(link -> getMeanOfficeCount(plan.getSource(link)))
+                        .min()
+                        .orElse(0);
+                byteCount += memberCount > 1 ? estimateSetBytes(memberCount) * getRowCount(layer.table()) : 0;
+            }
+            for (Rule.BasicSelector selector : rule.listSelectors()) {
+                switch (selector) {
+                    case Rule.AllOffices _, Rule.OfficeColumn _ -> {
+                        inheritedCount = Math.max(inheritedCount, 1);
+                        setBytes = Math.max(setBytes, singletonBytes);
+                    }
+                    case Rule.ParentOf link -> childrenByKey.put(link.foreignKey(), plan.getSource(link));
+                    case Rule.ChildOf link -> {
+                        int key = link.foreignKey();
+                        edges.add(key);
+                        double parentCount = getMeanOfficeCount(plan.getSource(link));
+                        inheritedCount = Math.max(inheritedCount, parentCount);
+                        // The pages whose rows have one parent take no memory.
+                        setBytes = Math.max(
+                                setBytes,
+                                Math.min(1, 2 * estimateEdgeBytes(key))
+                                        * (parentCount > 1 ? Integer.BYTES : singletonBytes));
+                    }
                 }
             }
         }
@@ -131,13 +141,17 @@ final class MemoryEstimator {
         }
         if (childCount > 1) {
             double multisetBytes = Math.min(Integer.BYTES * (1 + childCount), MULTISET_HEADER_BYTES + officeCount);
-            double setBytes = SET_HEADER_BYTES + Math.min(Character.BYTES * memberCount, officeCount / Byte.SIZE);
+            double setBytes = estimateSetBytes(memberCount);
             if (officeCount >= SetStore.MIN_UNION_SLOTS) {
                 setBytes = Math.min(setBytes, SET_HEADER_BYTES + Integer.BYTES * childCount);
             }
             byteCount += (multisetBytes + setBytes) * getRowCount(table);
         }
         return memberCount;
+    }
+
+    private double estimateSetBytes(double memberCount) {
+        return SET_HEADER_BYTES + Math.min(Character.BYTES * memberCount, officeCount / Byte.SIZE);
     }
 
     private double getMeanOfficeCount(LayerKey layer) {

@@ -44,7 +44,10 @@ final class CatalogScope {
         CatalogScope scope = fromBindings(bindings);
         Stream.of(
                         Stream.of(file.getOfficesTable()),
-                        file.getEntries().stream().flatMap(entry -> Stream.of(entry.table(), entry.argument())),
+                        file.getEntries().stream()
+                                .flatMap(entry -> Stream.concat(
+                                        Stream.of(entry.table()),
+                                        entry.selectors().stream().map(RulesFile.SelectorEntry::argument))),
                         file.getReferences().stream()
                                 .flatMap(entry ->
                                         Stream.concat(Stream.of(entry.table()), Stream.ofNullable(entry.parent()))),

@@ -1,6 +1,7 @@
 package dev.slicerelay.rules;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -41,6 +42,12 @@ public record Definition(long id, Schema schema, int officesTable, boolean offic
                 .map(bound -> bound.changesDaily() ? Duration.ofDays(1) : CONTINUOUS_CLOCK_PERIOD)
                 .min(Comparator.naturalOrder())
                 .orElse(Duration.ZERO);
+    }
+
+    /** Returns the table whose selected rows {@code link} starts from. */
+    public int getSourceTable(Rule.LinkSelector link) {
+        ForeignKey key = schema.foreignKeys().get(link.foreignKey());
+        return link instanceof Rule.ChildOf ? key.parentTable() : key.childTable();
     }
 
     /** Returns the tables that exist at offices, which have the same indexes as in {@link #schema}. */

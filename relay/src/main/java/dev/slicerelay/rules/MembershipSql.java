@@ -34,8 +34,17 @@ final class MembershipSql {
     /** The claim that a row of {@code table} is selected, or that it is in the slice. */
     private record Goal(int table, boolean isSelection) {}
 
-    /** A way to reach a goal: the row passes {@code filter}, and {@code key} links it to a row that reaches {@code next}. */
-    private record Step(String filter, ForeignKey key, boolean toParent, Goal next) {}
+    /**
+     * A way to reach a goal: the row passes {@code filter}, and {@code key} links it to a row that reaches {@code next}.
+     *
+     * @param conditions the other selectors of an {@code all_of} rule, none of which depends on the rule's own table
+     */
+    private record Step(
+            String filter, List<Rule.BasicSelector> conditions, ForeignKey key, boolean toParent, Goal next) {
+        int getTable() {
+            return toParent ? key.childTable() : key.parentTable();
+        }
+    }
 
     MembershipSql(Definition definition, Catalog catalog) {
         this.definition = definition;
@@ -45,15 +54,16 @@ final class MembershipSql {
     }
 
     String formatSelected(int table, String alias) {
-        return new Formatter(new Goal(table, true), false).formatRoot(alias);
+        return new Formatter(new Goal(table, true), false, true).formatRoot(alias);
     }
 
+    /** The condition also holds if the selectors of an {@code all_of} rule select the row for different offices. */
     String formatSelectedForAnyOffice(int table, String alias) {
-        return new Formatter(new Goal(table, true), true).formatRoot(alias);
+        return new Formatter(new Goal(table, true), true, false).formatRoot(alias);
     }
 
     String formatInSlice(int table, String alias) {
-        return new Formatter(new Goal(table, false), false).formatRoot(alias);
+        return new Formatter(new Goal(table, false), false, false).formatRoot(alias);
     }
 
     /** Returns the office id in the type of the offices table's key. */
@@ -109,35 +119,43 @@ final class MembershipSql {
         return definition.rules().stream().filter(rule -> rule.table() == table);
     }
 
-    /** Returns the conditions under which a row of {@code table} is selected by its own values. */
-    private Stream<String> listDirectTests(int table, String alias, boolean isForAnyOffice) {
-        return listRules(table).flatMap(rule -> switch (rule.selector()) {
-            case Rule.AllOffices() -> Stream.of(formatFilter(rule));
-            case Rule.OfficeColumn(int column) ->
-                Stream.of(formatFilter(rule) + " AND "
-                        + (isForAnyOffice
-                                ? alias + "."
-                                        + quoteIdentifier(
-                                                getColumn(table, column).name()) + " IS NOT NULL"
-                                : formatOfficeTest(alias, getColumn(table, column))));
-            case Rule.ChildOf _, Rule.ParentOf _ -> Stream.empty();
-        });
+    private Step createStep(String filter, List<Rule.BasicSelector> conditions, Rule.LinkSelector link) {
+        return new Step(
+                filter,
+                conditions,
+                schema.foreignKeys().get(link.foreignKey()),
+                link instanceof Rule.ChildOf,
+                new Goal(definition.getSourceTable(link), true));
+    }
+
+    /** The step follows the rule's recursive selector, if any. A recursive query cannot follow two for one row. */
+    private Step createStep(Rule rule) {
+        List<Rule.LinkSelector> links = rule.listLinks();
+        List<Rule.LinkSelector> recursive = links.size() == 1 ? links : analysis.listRecursiveLinks(rule);
+        if (recursive.size() > 1) {
+            throw new RulesException(
+                    rule.line(),
+                    "the permission checks of writes need this rule, but cannot evaluate it, because "
+                            + recursive.size()
+                            + " selectors of its all_of depend on table "
+                            + schema.getTable(rule.table()).getDisplayName()
+                            + " itself; keep one of them, or remove the writes that depend on this table");
+        }
+        Rule.LinkSelector link = recursive.isEmpty() ? links.getFirst() : recursive.getFirst();
+        return createStep(
+                formatFilter(rule),
+                rule.listSelectors().stream()
+                        .filter(other -> !other.equals(link))
+                        .toList(),
+                link);
     }
 
     private List<Step> listSteps(Goal goal) {
         List<Step> steps = new ArrayList<>();
-        listRules(goal.table).forEach(rule -> {
-            if (rule.selector() instanceof Rule.ChildOf(int index)) {
-                ForeignKey key = schema.foreignKeys().get(index);
-                steps.add(new Step(formatFilter(rule), key, true, new Goal(key.parentTable(), true)));
-            } else if (rule.selector() instanceof Rule.ParentOf(int index)) {
-                ForeignKey key = schema.foreignKeys().get(index);
-                steps.add(new Step(formatFilter(rule), key, false, new Goal(key.childTable(), true)));
-            }
-        });
+        listRules(goal.table).filter(rule -> !rule.listLinks().isEmpty()).forEach(rule -> steps.add(createStep(rule)));
         if (!goal.isSelection) {
             analysis.listAddingReferences(goal.table).stream()
-                    .map(key -> new Step("true", key, false, new Goal(key.childTable(), false)))
+                    .map(key -> new Step("true", List.of(), key, false, new Goal(key.childTable(), false)))
                     .forEach(steps::add);
         }
         return steps;
@@ -152,10 +170,10 @@ final class MembershipSql {
         /** The goals that each recursive query covers, by each of them. */
         private final Map<Goal, List<Goal>> cycles = new HashMap<>();
 
-        Formatter(Goal root, boolean isForAnyOffice) {
+        Formatter(Goal root, boolean isForAnyOffice, boolean locksRows) {
             this.isForAnyOffice = isForAnyOffice;
             this.root = root;
-            lockClause = root.isSelection && !isForAnyOffice ? " FOR SHARE" : "";
+            lockClause = locksRows ? " FOR SHARE" : "";
             List<List<Goal>> components = ComponentFinder.findComponents(
                     List.of(root),
                     goal -> listSteps(goal).stream().map(Step::next).toList());
@@ -190,7 +208,7 @@ final class MembershipSql {
         /** Returns the condition that the row reaches {@code goal} without a step to one of {@code cycle}. */
         private String formatExits(Goal goal, String alias, List<Goal> cycle) {
             List<String> tests = Stream.concat(
-                            listDirectTests(goal.table, alias, isForAnyOffice),
+                            listDirectTests(goal.table, alias),
                             listSteps(goal).stream()
                                     .filter(step -> !cycle.contains(step.next))
                                     .map(step -> formatNestedStep(step, alias)))
@@ -200,12 +218,43 @@ final class MembershipSql {
 
         private String formatNestedStep(Step step, String alias) {
             String next = createAlias();
-            return formatOwnFilter(step) + " AND EXISTS (SELECT " + formatLinkedRows(step, alias, next) + " AND "
+            return formatOwnFilter(step, alias) + " AND EXISTS (SELECT " + formatLinkedRows(step, alias, next) + " AND "
                     + formatGoal(step.next, next) + lockClause + ")";
         }
 
-        private static String formatOwnFilter(Step step) {
-            return step.filter + (step.toParent ? formatReferenceFilter(step.key) : "");
+        private String formatOwnFilter(Step step, String alias) {
+            return step.filter
+                    + (step.toParent ? formatReferenceFilter(step.key) : "")
+                    + formatConditions(step.conditions, step.getTable(), alias);
+        }
+
+        /** Returns the conditions under which a row of {@code table} is selected by its own values. */
+        private Stream<String> listDirectTests(int table, String alias) {
+            return listRules(table)
+                    .filter(rule -> rule.listLinks().isEmpty())
+                    .map(rule -> formatFilter(rule) + formatConditions(rule.listSelectors(), table, alias));
+        }
+
+        /** Returns a test for each of {@code selectors}, each after {@code AND}. */
+        private String formatConditions(List<Rule.BasicSelector> selectors, int table, String alias) {
+            return selectors.stream()
+                    .map(selector -> switch (selector) {
+                        case Rule.AllOffices() -> "";
+                        case Rule.OfficeColumn(int column) ->
+                            " AND "
+                                    + (isForAnyOffice
+                                            ? alias + "."
+                                                    + quoteIdentifier(getColumn(table, column)
+                                                            .name()) + " IS NOT NULL"
+                                            : formatOfficeTest(alias, getColumn(table, column)));
+                        case Rule.LinkSelector link -> {
+                            Step step = createStep("true", List.of(), link);
+                            yield " AND "
+                                    + new Formatter(step.next, isForAnyOffice, !lockClause.isEmpty())
+                                            .formatNestedStep(step, alias);
+                        }
+                    })
+                    .collect(Collectors.joining());
         }
 
         private static String formatReferenceFilter(ForeignKey key) {
@@ -234,7 +283,8 @@ final class MembershipSql {
                     if (cycle.contains(step.next)) {
                         String next = createAlias();
                         steps.add("SELECT " + cycle.indexOf(step.next) + ", linked.* FROM (SELECT " + row + ".* " + rows
-                                + formatOwnFilter(step) + lockClause + ") " + row + ", LATERAL (SELECT tableoid, ctid "
+                                + formatOwnFilter(step, row) + lockClause + ") " + row
+                                + ", LATERAL (SELECT tableoid, ctid "
                                 + formatLinkedRows(step, row, next) + " OFFSET 0) linked");
                     }
                 }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -196,34 +197,35 @@ public final class Planner {
     }
 
     private String describeRule(Rule rule) {
-        List<ForeignKey> keys = proposed.schema().foreignKeys();
-        String selector = switch (rule.selector()) {
+        String selectors = rule.listSelectors().stream()
+                .map(selector -> describeSelector(rule.table(), selector))
+                .collect(Collectors.joining(" and "));
+        return "line " + rule.line() + ": " + (rule.selector() instanceof Rule.AllOf ? "all_of " : "") + selectors
+                + (rule.filter() == null ? "" : " where " + rule.filter().sql());
+    }
+
+    private String describeSelector(int table, Rule.BasicSelector selector) {
+        return switch (selector) {
             case Rule.AllOffices() -> "all_offices";
             case Rule.OfficeColumn(int column) ->
                 "office_column "
-                        + proposedTables.get(rule.table()).columns().get(column).name();
-            case Rule.ChildOf(int key) ->
-                "child_of " + describeForeignKey(keys.get(key).parentTable(), keys.get(key));
-            case Rule.ParentOf(int key) ->
-                "parent_of " + describeForeignKey(keys.get(key).childTable(), keys.get(key));
+                        + proposedTables.get(table).columns().get(column).name();
+            case Rule.LinkSelector link ->
+                (link instanceof Rule.ChildOf ? "child_of " : "parent_of ")
+                        + describeForeignKey(
+                                proposed.getSourceTable(link),
+                                proposed.schema().foreignKeys().get(link.foreignKey()));
         };
-        return "line " + rule.line() + ": " + selector
-                + (rule.filter() == null ? "" : " where " + rule.filter().sql());
     }
 
     /** Returns a note if {@code rule} depends on a table whose rows are only referenced. */
     private Optional<String> describeMissingInput(Rule rule) {
-        List<ForeignKey> keys = proposed.schema().foreignKeys();
-        int inputTable = switch (rule.selector()) {
-            case Rule.AllOffices _, Rule.OfficeColumn _ -> rule.table();
-            case Rule.ChildOf(int key) -> keys.get(key).parentTable();
-            case Rule.ParentOf(int key) -> keys.get(key).childTable();
-        };
-        return proposed.rules().stream().anyMatch(other -> other.table() == inputTable)
-                ? Optional.empty()
-                : Optional.of("(selects nothing, because "
-                        + proposedTables.get(inputTable).getDisplayName()
-                        + " has no rule; add one, such as parent_of)");
+        return rule.listLinks().stream()
+                .map(proposed::getSourceTable)
+                .filter(table -> proposed.rules().stream().noneMatch(other -> other.table() == table))
+                .findFirst()
+                .map(table -> "(selects nothing, because "
+                        + proposedTables.get(table).getDisplayName() + " has no rule; add one, such as parent_of)");
     }
 
     private String describeForeignKey(int otherTable, ForeignKey key) {

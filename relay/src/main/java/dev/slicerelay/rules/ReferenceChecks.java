@@ -153,9 +153,7 @@ final class ReferenceChecks {
     }
 
     private boolean selectsChildren(Reference reference) {
-        return definition.rules().stream()
-                .anyMatch(rule -> rule.selector() instanceof Rule.ChildOf(int index)
-                        && hasSameEnds(officeSchema.foreignKeys().get(index), reference));
+        return streamLinks(reference).anyMatch(Rule.ChildOf.class::isInstance);
     }
 
     private String formatKeyQuery(SourceTable parent, List<Integer> columnIds) {
@@ -208,13 +206,14 @@ final class ReferenceChecks {
     }
 
     private boolean isUsedByRule(Reference reference) {
-        return definition.rules().stream().anyMatch(rule -> switch (rule.selector()) {
-            case Rule.ChildOf(int index) ->
-                hasSameEnds(officeSchema.foreignKeys().get(index), reference);
-            case Rule.ParentOf(int index) ->
-                hasSameEnds(officeSchema.foreignKeys().get(index), reference);
-            case Rule.AllOffices _, Rule.OfficeColumn _ -> false;
-        });
+        return streamLinks(reference).findAny().isPresent();
+    }
+
+    /** Returns the selectors that follow {@code reference}, inside {@code all_of} too. */
+    private Stream<Rule.LinkSelector> streamLinks(Reference reference) {
+        return definition.rules().stream()
+                .flatMap(rule -> rule.listLinks().stream())
+                .filter(link -> hasSameEnds(officeSchema.foreignKeys().get(link.foreignKey()), reference));
     }
 
     private boolean hasSameEnds(ForeignKey key, Reference reference) {
@@ -236,11 +235,10 @@ final class ReferenceChecks {
         for (int index = 0; index < officeSchema.foreignKeys().size(); index++) {
             ForeignKey key = officeSchema.foreignKeys().get(index);
             Table parent = officeSchema.getTable(key.parentTable());
-            Rule.Selector selector = new Rule.ChildOf(index);
+            int keyIndex = index;
             if (!key.enforced()
                     && parent.id() == table.id()
-                    && definition.rules().stream()
-                            .anyMatch(rule -> rule.selector().equals(selector))) {
+                    && definition.rules().stream().anyMatch(rule -> rule.requiresParent(keyIndex))) {
                 String alias = membership.createAlias();
                 SourceTable child = input.catalog()
                         .getTable(officeSchema.getTable(key.childTable()).id());

@@ -12,6 +12,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.rules.Identities.TableColumn;
 import dev.slicerelay.rules.RulesFile.RuleEntry;
+import dev.slicerelay.rules.RulesFile.SelectorEntry;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -287,21 +288,29 @@ public final class RulesCompiler {
 
     private Optional<Rule> compileRule(RuleEntry entry) throws SQLException {
         SourceTable table = resolver.resolveTable(entry.table());
-        Optional<Rule.Selector> selector = refusals.tryStep(() -> switch (entry.selector()) {
-            case ALL_OFFICES -> new Rule.AllOffices();
-            case OFFICE_COLUMN -> new Rule.OfficeColumn(resolveOfficeColumn(entry, table));
-            case CHILD_OF -> new Rule.ChildOf(resolveForeignKey(entry, entry.table(), entry.argument()));
-            case PARENT_OF -> new Rule.ParentOf(resolveForeignKey(entry, entry.argument(), entry.table()));
-        });
+        List<Rule.BasicSelector> selectors = entry.selectors().stream()
+                .flatMap(selector -> refusals.tryStep(() -> compileSelector(entry, selector, table)).stream())
+                .toList();
         Rule.Filter filter = entry.where() == null
                 ? null
                 : compileWhere(entry.table(), entry.where(), "the rule on line " + entry.line())
                         .map(where -> WhereCompiler.createFilter(where, builder.buildColumns(table)))
                         .orElse(null);
-        Optional<Rule> rule =
-                selector.map(present -> new Rule(builder.getTableIndex(table), present, filter, entry.line()));
-        rule.ifPresent(present -> signatures.add(table.id() + " " + present.selector() + present.getFilterSignature()));
-        return rule;
+        if (selectors.size() < entry.selectors().size()) {
+            return Optional.empty();
+        }
+        Rule rule = new Rule(builder.getTableIndex(table), Rule.intersectSelectors(selectors), filter, entry.line());
+        signatures.add(table.id() + " " + rule.selector() + rule.getFilterSignature());
+        return Optional.of(rule);
+    }
+
+    private Rule.BasicSelector compileSelector(RuleEntry entry, SelectorEntry selector, SourceTable table) {
+        return switch (selector.kind()) {
+            case ALL_OFFICES -> new Rule.AllOffices();
+            case OFFICE_COLUMN -> new Rule.OfficeColumn(resolveOfficeColumn(entry, selector.argument(), table));
+            case CHILD_OF -> new Rule.ChildOf(resolveForeignKey(entry, selector, entry.table(), selector.argument()));
+            case PARENT_OF -> new Rule.ParentOf(resolveForeignKey(entry, selector, selector.argument(), entry.table()));
+        };
     }
 
     /** Returns the disjunction of the predicates of the entries that declare {@code key}, unless one of them has none. */
@@ -354,14 +363,14 @@ public final class RulesCompiler {
         return column;
     }
 
-    private int resolveOfficeColumn(RuleEntry entry, SourceTable table) {
-        SourceColumn column = resolver.resolveColumn(entry.table(), entry.argument());
+    private int resolveOfficeColumn(RuleEntry entry, Name name, SourceTable table) {
+        SourceColumn column = resolver.resolveColumn(entry.table(), name);
         excluded.requireIncluded(table, List.of(column.id()), "the rule on line " + entry.line());
         Optional<String> refusal =
                 officeId == null ? Optional.empty() : KeyCompatibility.findRefusal(column, officeId.column());
         if (refusal.isPresent()) {
             throw new RulesException(
-                    entry.argument().line(),
+                    name.line(),
                     "the office_column of table " + table.getDisplayName() + " cannot be matched with the key of table "
                             + requireNonNull(officeId).table().getDisplayName() + ": " + refusal.get());
         }
@@ -371,16 +380,16 @@ public final class RulesCompiler {
                     officeId,
                     resolver.followsBindings() ? previous : null,
                     current,
-                    entry.argument().line());
+                    name.line());
             new OfficeColumnGuard(identities, officeId, resolver.followsBindings() ? previous : null, current)
-                    .bindParentTables(table, column, entry.argument().line());
+                    .bindParentTables(table, column, name.line());
         }
         return builder.getColumnIndex(table, column.id());
     }
 
-    private int resolveForeignKey(RuleEntry entry, Name child, Name parent) {
-        Reference key = resolver.resolveForeignKey(child, parent, entry.via(), entry.line(), followedKeys);
-        SourceTable source = resolver.resolveTable(entry.argument());
+    private int resolveForeignKey(RuleEntry entry, SelectorEntry selector, Name child, Name parent) {
+        Reference key = resolver.resolveForeignKey(child, parent, selector.via(), entry.line(), followedKeys);
+        SourceTable source = resolver.resolveTable(selector.argument());
         excluded.requireTableIncluded(source, entry.line());
         excluded.requireIncluded(
                 resolver.resolveTable(child), key.childColumnIds(), "the rule on line " + entry.line());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
@@ -93,9 +94,7 @@ public final class RulesFile {
         selections.add(List.of(officesTable.text()));
         entries.forEach(entry -> selections.add(List.of(
                 entry.table.text(),
-                entry.selector,
-                entry.argument.text(),
-                listTexts(entry.via),
+                entry.selectors.stream().map(SelectorEntry::listFields).collect(Collectors.toSet()),
                 Where.getSql(entry.where))));
         references.stream().filter(ReferenceEntry::follows).forEach(entry -> selections.add(entry.listFields()));
         writes.forEach(entry -> selections.add(entry.listFields()));
@@ -172,19 +171,24 @@ public final class RulesFile {
         }
     }
 
-    /**
-     * One rule.
-     *
-     * @param argument the value of the selector's key
-     * @param via empty if the rule has none
-     */
+    /** One rule, which has several {@code selectors} if they are listed under {@code all_of}. */
     record RuleEntry(
             int line,
             Name table,
-            SelectorKind selector,
-            Name argument,
-            List<Name> via,
+            List<SelectorEntry> selectors,
             @Nullable Where where) {}
+
+    /**
+     * One selector of a rule.
+     *
+     * @param argument the value of the selector's key
+     * @param via empty if the selector has none
+     */
+    record SelectorEntry(SelectorKind kind, Name argument, List<Name> via) {
+        private List<?> listFields() {
+            return List.of(kind, argument.text(), listTexts(via));
+        }
+    }
 
     /**
      * One entry under {@code references}.

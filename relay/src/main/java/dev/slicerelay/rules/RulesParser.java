@@ -4,6 +4,7 @@ import dev.slicerelay.rules.RulesFile.Exclusion;
 import dev.slicerelay.rules.RulesFile.ExclusionKind;
 import dev.slicerelay.rules.RulesFile.ReferenceEntry;
 import dev.slicerelay.rules.RulesFile.RuleEntry;
+import dev.slicerelay.rules.RulesFile.SelectorEntry;
 import dev.slicerelay.rules.RulesFile.SelectorKind;
 import dev.slicerelay.rules.RulesFile.Where;
 import java.util.ArrayList;
@@ -25,12 +26,15 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 
 /** Converts YAML nodes, which carry line numbers, to a {@link RulesFile}. */
 final class RulesParser {
+    static final String ALL_OF_KEY = "all_of";
+
     private static final int MAX_NAME_LENGTH = 200;
     private static final List<String> OFFICES_KEYS = List.of("table", "identity_column", "region_column");
     private static final List<String> REFERENCE_KEYS =
             List.of("table", "columns", "parent", "parent_columns", "where", "follow");
-    private static final List<String> SELECTOR_KEYS =
-            Stream.of(SelectorKind.values()).map(SelectorKind::getKey).toList();
+    private static final List<String> SELECTOR_KEYS = Stream.concat(
+                    Stream.of(SelectorKind.values()).map(SelectorKind::getKey), Stream.of(ALL_OF_KEY))
+            .toList();
     private static final List<String> EXCLUSION_KEYS =
             Stream.of(ExclusionKind.values()).map(ExclusionKind::getKey).toList();
     private static final List<String> TABLE_KEYS =
@@ -94,20 +98,49 @@ final class RulesParser {
     private RuleEntry readEntry(Node node) {
         Map<String, Node> fields = readFields(node, "a rule", RULE_KEYS);
         Name table = readName(requireField(node, fields, "table"), "table");
-        SelectorKind selector =
-                SelectorKind.values()[findOnlyKey(node, "the rule for table " + table.text(), fields, SELECTOR_KEYS)];
-        Name argument = readName(requireField(node, fields, selector.getKey()), selector.getKey());
-        if (selector == SelectorKind.ALL_OFFICES) {
-            requireTrue(argument, selector.getKey());
-        }
+        List<SelectorEntry> selectors = readSelectors(node, "the rule for table " + table.text(), fields);
+        return new RuleEntry(getLine(node), table, selectors, readWhere(fields.get("where")));
+    }
+
+    /** Returns the selector among {@code fields}, or each one that its {@code all_of} lists at any depth. */
+    private static List<SelectorEntry> readSelectors(Node node, String description, Map<String, Node> fields) {
+        int keyIndex = findOnlyKey(node, description, fields, SELECTOR_KEYS);
+        String key = SELECTOR_KEYS.get(keyIndex);
+        Node value = requireField(node, fields, key);
         Node viaNode = fields.get("via");
         List<Name> via = viaNode == null ? List.of() : readNames(viaNode, "via");
-        if (viaNode != null
-                && (via.isEmpty() || selector == SelectorKind.ALL_OFFICES || selector == SelectorKind.OFFICE_COLUMN)) {
+        boolean followsKey = key.equals(SelectorKind.CHILD_OF.getKey()) || key.equals(SelectorKind.PARENT_OF.getKey());
+        if (viaNode != null && (via.isEmpty() || !followsKey)) {
             throw new RulesException(getLine(viaNode), "\"via\" needs child_of or parent_of, and at least one column");
         }
+        if (key.equals(ALL_OF_KEY)) {
+            return readAllOf(value);
+        }
+        SelectorEntry selector = new SelectorEntry(SelectorKind.values()[keyIndex], readName(value, key), via);
+        if (selector.kind() == SelectorKind.ALL_OFFICES) {
+            requireTrue(selector.argument(), key);
+        }
+        return List.of(selector);
+    }
 
-        return new RuleEntry(getLine(node), table, selector, argument, via, readWhere(fields.get("where")));
+    private static List<SelectorEntry> readAllOf(Node node) {
+        if (!(node instanceof SequenceNode sequence) || sequence.getValue().isEmpty()) {
+            throw new RulesException(
+                    getLine(node),
+                    "\"all_of\" must be a list of selectors, such as [{child_of: price_list}, {child_of: product}]");
+        }
+        String description = "a selector of all_of";
+        List<SelectorEntry> selectors = new ArrayList<>();
+        for (Node element : sequence.getValue()) {
+            Map<String, Node> fields = readFields(element, description, RULE_KEYS);
+            if (fields.containsKey("table") || fields.containsKey("where")) {
+                throw new RulesException(
+                        getLine(element),
+                        description + " cannot have table or where; put them beside all_of, in the rule itself");
+            }
+            selectors.addAll(readSelectors(element, description, fields));
+        }
+        return selectors;
     }
 
     private @Nullable Where readWhere(@Nullable Node node) {

@@ -68,9 +68,9 @@ public final class RulesRewriter {
         // This is the order in which RulesParser numbers the predicates.
         for (Node entry : listValues(root, "rules", "references")) {
             Name table = toName(listScalars(entry, "table").getFirst());
-            listScalars(entry, "table", "child_of", "parent_of", "parent").forEach(this::rewriteTable);
-            rewriteColumns(table, listScalars(entry, "office_column", "columns"));
-            rewriteColumns(toName(listScalars(entry, "parent_of", "table").getFirst()), listScalars(entry, "via"));
+            listScalars(entry, "table", "parent").forEach(this::rewriteTable);
+            rewriteColumns(table, listScalars(entry, "columns"));
+            rewriteSelector(table, entry);
             for (ScalarNode parent : listScalars(entry, "parent")) {
                 rewriteColumns(toName(parent), listScalars(entry, "parent_columns"));
             }
@@ -92,6 +92,14 @@ public final class RulesRewriter {
                 rewriteExcludedColumns(toName(table), entry.getValueNode());
             }
         }
+    }
+
+    private void rewriteSelector(Name table, Node selector) {
+        listScalars(selector, "child_of", "parent_of").forEach(this::rewriteTable);
+        rewriteColumns(table, listScalars(selector, "office_column"));
+        List<ScalarNode> children = listScalars(selector, "parent_of");
+        rewriteColumns(children.isEmpty() ? table : toName(children.getFirst()), listScalars(selector, "via"));
+        listValues(selector, RulesParser.ALL_OF_KEY).forEach(nested -> rewriteSelector(table, nested));
     }
 
     private void rewriteFunctions(Connection connection, Node root, Bindings bindings) throws SQLException {

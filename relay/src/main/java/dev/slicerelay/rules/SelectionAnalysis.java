@@ -38,11 +38,27 @@ public final class SelectionAnalysis {
                         .toList();
     }
 
+    /** Returns the selectors of {@code rule} that start from a table whose selection depends on the rule's own table. */
+    List<Rule.LinkSelector> listRecursiveLinks(Rule rule) {
+        // The component of the only root is the last.
+        List<Integer> cycle = ComponentFinder.findComponents(
+                        List.of(rule.table()),
+                        table -> definition.rules().stream()
+                                .filter(other -> other.table() == table)
+                                .flatMap(other -> other.listLinks().stream())
+                                .map(definition::getSourceTable)
+                                .toList())
+                .getLast();
+        return rule.listLinks().stream()
+                .filter(link -> cycle.contains(definition.getSourceTable(link)))
+                .toList();
+    }
+
     private boolean selectsParents(int index) {
         ForeignKey key = definition.schema().foreignKeys().get(index);
         boolean followsFromParent = definition.rules().stream()
                 .filter(rule -> rule.table() == key.childTable())
-                .allMatch(rule -> rule.selector().equals(new Rule.ChildOf(index)));
+                .allMatch(rule -> rule.requiresParent(index));
         return (followsFromParent || hasUnfilteredRule(key.parentTable(), new Rule.ParentOf(index)))
                 && isAlwaysSelected(key.childTable());
     }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One office's slice, evaluated in SQL at the source, independently of any relay's store.
@@ -32,6 +34,9 @@ public final class SliceQuery implements AutoCloseable {
     private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
 
     private static final int MAX_ROUND_COUNT = 16;
+
+    /** Holds the office id until the end of the transaction, so that any statement can test it without a parameter. */
+    private static final String OFFICE_SETTING = "slicerelay.slice_office_id";
 
     private final Connection connection;
     private final Definition definition;
@@ -122,50 +127,96 @@ public final class SliceQuery implements AutoCloseable {
     }
 
     private void applyRules(String officeId, String now) throws SQLException {
-        Table offices = definition.getOfficesTable();
-        SourceColumn idColumn = relations.getColumn(
-                definition.officesTable(), offices.keyColumns().getFirst());
-        String idText = "office." + quoteIdentifier(idColumn.name()) + "::text";
-        String officeQuery = "SELECT FROM " + quoteTable(offices) + " office WHERE "
-                + (idColumn.type().caseFolding() == null
-                        ? idText + " = ?"
-                        : "lower(" + idText + " COLLATE \"default\") = lower(?::text)");
+        Sql.queryOneRow(
+                connection, "SELECT set_config('" + OFFICE_SETTING + "', ?, true)", row -> row.getString(1), officeId);
         List<SliceStep> steps = new ArrayList<>();
         for (Rule rule : definition.rules()) {
             String filter = rule.filter() == null
                     ? "true"
-                    : PredicateTokens.replaceClock(rule.filter().sql(), now);
-            switch (rule.selector()) {
-                case Rule.AllOffices() ->
-                    insertRows(
-                            rule.table(), relations.formatRows(rule.table(), List.of(), filter), officeQuery, officeId);
-                case Rule.OfficeColumn(int column) ->
-                    insertRows(
-                            rule.table(),
-                            relations.formatRows(rule.table(), List.of(column), filter),
-                            officeQuery + " AND "
-                                    + SourceRelations.formatEquality(
-                                            "target", relations.getColumn(rule.table(), column), "office", idColumn),
-                            officeId);
-                case Rule.ChildOf(int key) ->
-                    steps.add(new SliceStep(schema.foreignKeys().get(key), true, filter));
-                case Rule.ParentOf(int key) ->
-                    steps.add(new SliceStep(schema.foreignKeys().get(key), false, filter));
+                    : "(" + PredicateTokens.replaceClock(rule.filter().sql(), now) + ")";
+            List<Rule.LinkSelector> links = rule.listLinks();
+            if (links.isEmpty()) {
+                insertRows(
+                        rule.table(),
+                        relations.formatRows(rule.table(), rule.listOfficeColumns(), filter),
+                        formatOfficeQuery(rule));
+            }
+            for (Rule.LinkSelector link : links) {
+                steps.add(new SliceStep(
+                        schema.foreignKeys().get(link.foreignKey()),
+                        link instanceof Rule.ChildOf,
+                        // A row holds a declared reference only if it passes the reference's predicate.
+                        filter + formatReferenceFilters(rule, link),
+                        listConditions(rule, link),
+                        link.equals(links.getFirst())));
             }
         }
         applySteps(steps, new HashMap<>());
+    }
+
+    /** Returns a query that has a row if the office exists, and each office column of {@code rule} in {@code target} names it. */
+    private String formatOfficeQuery(Rule rule) {
+        Table offices = definition.getOfficesTable();
+        SourceColumn idColumn = relations.getColumn(
+                definition.officesTable(), offices.keyColumns().getFirst());
+        String idText = "office." + quoteIdentifier(idColumn.name()) + "::text";
+        String officeId = "current_setting('" + OFFICE_SETTING + "')";
+        return "SELECT FROM " + quoteTable(offices) + " office WHERE "
+                + (idColumn.type().caseFolding() == null
+                        ? idText + " = " + officeId
+                        : "lower(" + idText + " COLLATE \"default\") = lower(" + officeId + ")")
+                + rule.listOfficeColumns().stream()
+                        .map(column -> " AND "
+                                + SourceRelations.formatEquality(
+                                        "target", relations.getColumn(rule.table(), column), "office", idColumn))
+                        .collect(Collectors.joining());
+    }
+
+    private String formatReferenceFilters(Rule rule, Rule.LinkSelector followed) {
+        return rule.listLinks().stream()
+                .filter(link -> link instanceof Rule.ChildOf && !link.equals(followed))
+                .flatMap(link -> Stream.ofNullable(
+                        schema.foreignKeys().get(link.foreignKey()).where()))
+                .map(where -> " AND (" + where.sql() + ")")
+                .collect(Collectors.joining());
+    }
+
+    /** Returns the tests of the selectors of {@code rule} other than {@code followed}. */
+    private List<SliceStep.Condition> listConditions(Rule rule, Rule.LinkSelector followed) throws SQLException {
+        List<SliceStep.Condition> conditions = new ArrayList<>();
+        if (!rule.listOfficeColumns().isEmpty()) {
+            conditions.add(new SliceStep.Condition(
+                    "EXISTS (" + formatOfficeQuery(rule) + ")", rule.listOfficeColumns(), List.of()));
+        }
+        for (Rule.LinkSelector link : rule.listLinks()) {
+            if (!link.equals(followed)) {
+                SliceStep step =
+                        new SliceStep(schema.foreignKeys().get(link.foreignKey()), link instanceof Rule.ChildOf);
+                conditions.add(new SliceStep.Condition(
+                        "EXISTS (" + formatSourceQuery(step, 0) + ")",
+                        step.getTargetColumns(),
+                        List.of(step.getSourceTable())));
+            }
+        }
+        return conditions;
+    }
+
+    /** Returns a query for the rows, from {@code offset} on, from which {@code step} leads to the row {@code target}. */
+    private String formatSourceQuery(SliceStep step, long offset) throws SQLException {
+        return "SELECT FROM " + formatMembers(step.getSourceTable(), step.formatSourceRows(relations))
+                + " WHERE ids.batch_offset >= " + offset + " AND " + step.formatJoin(relations);
     }
 
     /** Rows that were selected as children through a foreign key are not followed back along it. */
     private void applyReferences() throws SQLException {
         Map<SliceStep, Long> consumedRowCounts = new LinkedHashMap<>();
         for (int index = 0; index < schema.foreignKeys().size(); index++) {
+            int keyIndex = index;
             ForeignKey key = schema.foreignKeys().get(index);
             boolean selectsEveryRow = definition.rules().stream()
                     .filter(rule -> rule.table() == key.childTable())
-                    .map(Rule::selector)
-                    .allMatch(new Rule.ChildOf(index)::equals);
-            consumedRowCounts.put(new SliceStep(key, false, "true"), selectsEveryRow ? rowCounts[key.childTable()] : 0);
+                    .allMatch(rule -> rule.requiresParent(keyIndex));
+            consumedRowCounts.put(new SliceStep(key, false), selectsEveryRow ? rowCounts[key.childTable()] : 0);
         }
         applySteps(List.copyOf(consumedRowCounts.keySet()), consumedRowCounts);
     }
@@ -181,6 +232,7 @@ public final class SliceQuery implements AutoCloseable {
         for (List<Integer> component : components) {
             List<SliceStep> incoming = steps.stream()
                     .filter(step -> component.contains(step.getTargetTable()))
+                    .filter(step -> step.isFirst() || component.contains(step.getSourceTable()))
                     .toList();
             List<SliceStep> cycle = incoming.stream()
                     .filter(step -> component.contains(step.getSourceTable()))
@@ -189,7 +241,8 @@ public final class SliceQuery implements AutoCloseable {
                 createIndexes(component);
             }
             for (int roundCount = 1; applyRound(incoming, consumedRowCounts); roundCount++) {
-                if (roundCount == MAX_ROUND_COUNT) {
+                // A recursive query does not see its own rows in a condition.
+                if (roundCount == MAX_ROUND_COUNT && cycle.stream().noneMatch(step -> step.hasConditionOn(component))) {
                     recursiveSteps.insertRows(cycle, consumedRowCounts, rowCounts);
                     for (int table : component) {
                         updateStatistics(table);
@@ -207,11 +260,7 @@ public final class SliceQuery implements AutoCloseable {
             long offset = consumedRowCounts.getOrDefault(step, 0L);
             if (offset < rowCounts[step.getSourceTable()]) {
                 consumedRowCounts.put(step, rowCounts[step.getSourceTable()]);
-                insertRows(
-                        step.getTargetTable(),
-                        step.formatTargetRows(relations),
-                        "SELECT FROM " + formatMembers(step.getSourceTable(), step.formatSourceRows(relations))
-                                + " WHERE ids.batch_offset >= " + offset + " AND " + step.formatJoin(relations));
+                insertRows(step.getTargetTable(), step.formatTargetRows(relations), formatSourceQuery(step, offset));
                 progressed = true;
             }
         }
@@ -227,7 +276,7 @@ public final class SliceQuery implements AutoCloseable {
     }
 
     /** Adds those of {@code rows} for which the correlated {@code subquery} returns a row. */
-    private void insertRows(int table, String rows, String subquery, Object... parameters) throws SQLException {
+    private void insertRows(int table, String rows, String subquery) throws SQLException {
         String statement = String.format(
                 Locale.ROOT,
                 Sql.getResource(SliceQuery.class, "insert-slice-rows.sql"),
@@ -235,7 +284,7 @@ public final class SliceQuery implements AutoCloseable {
                 rowCounts[table],
                 rows,
                 subquery);
-        rowCounts[table] += Sql.executeUpdate(connection, statement, parameters);
+        rowCounts[table] += Sql.executeUpdate(connection, statement);
         updateStatistics(table);
     }
 

@@ -168,7 +168,7 @@ final class WriteBinder {
                 ownRules.stream().map(Rule::selector).distinct().count() == 1;
         Map<Integer, Boolean> columns = new TreeMap<>();
         for (Rule rule : ownRules) {
-            if (rule.selector() instanceof Rule.OfficeColumn(int index)) {
+            for (int index : rule.listOfficeColumns()) {
                 Column column = schema.getTable(rule.table()).columns().get(index);
                 columns.put(column.id(), hasOneSelector || column.notNull());
             }

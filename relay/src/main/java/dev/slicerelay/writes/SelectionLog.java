@@ -180,16 +180,11 @@ final class SelectionLog {
                 .collect(Collectors.toSet());
         SelectionAnalysis analysis = new SelectionAnalysis(definition);
         Map<Integer, TableRules> tables = new HashMap<>();
-        for (Rule rule : definition.rules()) {
-            ForeignKey key = switch (rule.selector()) {
-                case Rule.ChildOf(int index) ->
-                    definition.schema().foreignKeys().get(index);
-                case Rule.ParentOf(int index) ->
-                    definition.schema().foreignKeys().get(index);
-                case Rule.AllOffices _, Rule.OfficeColumn _ -> null;
-            };
-            if (key != null
-                    && writableIds.contains(
+        for (Rule.LinkSelector link : definition.rules().stream()
+                .flatMap(rule -> rule.listLinks().stream())
+                .toList()) {
+            ForeignKey key = definition.schema().foreignKeys().get(link.foreignKey());
+            if (writableIds.contains(
                             definition.schema().getTable(key.childTable()).id())
                     && !analysis.isAlwaysSelected(key.parentTable())) {
                 tables.computeIfAbsent(key.parentTable(), table -> collectRules(definition, table));

@@ -120,13 +120,18 @@ public record DefinitionVariant(
     }
 
     private Optional<Rule> selectRule(Rule rule, List<Integer> keys) {
-        Rule.Selector selector = switch (rule.selector()) {
-            case Rule.ChildOf(int key) -> keys.contains(key) ? new Rule.ChildOf(keys.indexOf(key)) : null;
-            case Rule.ParentOf(int key) -> keys.contains(key) ? new Rule.ParentOf(keys.indexOf(key)) : null;
-            case Rule.AllOffices _, Rule.OfficeColumn _ -> tables.contains(rule.table()) ? rule.selector() : null;
-        };
-        return Optional.ofNullable(selector)
-                .map(selected -> new Rule(tables.indexOf(rule.table()), selected, rule.filter(), rule.line()));
+        if (!tables.contains(rule.table())
+                || !rule.listLinks().stream().allMatch(link -> keys.contains(link.foreignKey()))) {
+            return Optional.empty();
+        }
+        Rule.Selector selector = Rule.intersectSelectors(rule.listSelectors().stream()
+                .map(basic -> switch (basic) {
+                    case Rule.ChildOf(int key) -> new Rule.ChildOf(keys.indexOf(key));
+                    case Rule.ParentOf(int key) -> new Rule.ParentOf(keys.indexOf(key));
+                    case Rule.AllOffices _, Rule.OfficeColumn _ -> basic;
+                })
+                .toList());
+        return Optional.of(new Rule(tables.indexOf(rule.table()), selector, rule.filter(), rule.line()));
     }
 
     /** Converts the rows of {@code base} to those of {@link #createDefinition}. */

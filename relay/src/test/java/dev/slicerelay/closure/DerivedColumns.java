@@ -100,9 +100,10 @@ public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
 
     private Rule shiftRule(Schema base, Rule rule) {
         int shift = getColumns(rule.table()).size();
-        Rule.Selector selector = rule.selector() instanceof Rule.OfficeColumn(int column)
-                ? new Rule.OfficeColumn(column + shift)
-                : rule.selector();
+        Rule.Selector selector = Rule.intersectSelectors(rule.listSelectors().stream()
+                .map(basic ->
+                        basic instanceof Rule.OfficeColumn(int column) ? new Rule.OfficeColumn(column + shift) : basic)
+                .toList());
         Rule.Filter filter = rule.filter();
         if (filter != null && filter.predicates() instanceof RandomConditions.Window window) {
             List<Column> columns = Stream.concat(

@@ -108,6 +108,37 @@ public final class RandomDefinitions {
         return rules;
     }
 
+    /** Returns {@code base} with further selectors in about half of its rules. */
+    public static Definition addIntersections(RandomGenerator random, Definition base) {
+        Schema schema = base.schema();
+        List<Rule> rules = new ArrayList<>(base.rules());
+        for (int index = 0; index < rules.size(); index++) {
+            Rule rule = rules.get(index);
+            if (rule.line() > 1 && random.nextBoolean()) {
+                List<Rule.BasicSelector> selectors = new ArrayList<>(rule.listSelectors());
+                for (int count = random.nextInt(1, 3); count > 0; count--) {
+                    selectors.add(chooseElement(random, listSelectors(schema, rule.table())));
+                }
+                rules.set(
+                        index, new Rule(rule.table(), Rule.intersectSelectors(selectors), rule.filter(), rule.line()));
+            }
+        }
+        return new Definition(base.id(), schema, base.officesTable(), base.officesTableReplicated(), rules);
+    }
+
+    private static List<Rule.BasicSelector> listSelectors(Schema schema, int table) {
+        List<Rule.BasicSelector> selectors = new ArrayList<>(List.of(new Rule.OfficeColumn(OFFICE_COLUMN)));
+        for (int key = 0; key < schema.foreignKeys().size(); key++) {
+            if (schema.foreignKeys().get(key).childTable() == table) {
+                selectors.add(new Rule.ChildOf(key));
+            }
+            if (schema.foreignKeys().get(key).parentTable() == table) {
+                selectors.add(new Rule.ParentOf(key));
+            }
+        }
+        return selectors;
+    }
+
     /** Returns {@code rules} with one predicate added, removed or replaced. */
     public static List<Rule> changeFilter(RandomGenerator random, List<Rule> rules) {
         List<Rule> changed = new ArrayList<>(rules);

@@ -117,12 +117,24 @@ public final class ReferenceEvaluator {
 
     private void applyRule(Rule rule, String officeId, Set<RowKey> selected) {
         Rule.Filter filter = rule.filter();
+        Set<RowKey> rowKeys = findMatches(rule, rule.listSelectors().getFirst(), officeId, selected);
+        rule.listSelectors().stream()
+                .skip(1)
+                .forEach(other -> rowKeys.retainAll(findMatches(rule, other, officeId, selected)));
+        rowKeys.stream()
+                .filter(key ->
+                        filter == null || filter.createPredicate(nowMicros).test(rows.get(key)))
+                .forEach(selected::add);
+    }
+
+    private Set<RowKey> findMatches(Rule rule, Rule.BasicSelector basic, String officeId, Set<RowKey> selected) {
+        Set<RowKey> rowKeys = new LinkedHashSet<>();
         BiConsumer<RowKey, Boolean> selector = (key, matches) -> {
-            if (matches && (filter == null || filter.createPredicate(nowMicros).test(rows.get(key)))) {
-                selected.add(key);
+            if (matches) {
+                rowKeys.add(key);
             }
         };
-        switch (rule.selector()) {
+        switch (basic) {
             case Rule.AllOffices _ -> visitValues(rule.table(), List.of(), (_, key) -> selector.accept(key, true));
             case Rule.OfficeColumn office ->
                 visitValues(
@@ -136,6 +148,7 @@ public final class ReferenceEvaluator {
                 parents.get(via.foreignKey())
                         .forEach((child, parent) -> selector.accept(parent, selected.contains(child)));
         }
+        return rowKeys;
     }
 
     /** Visits the rows of {@code table} that have no NULL in {@code columns}. */

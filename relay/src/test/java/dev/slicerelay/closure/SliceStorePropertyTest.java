@@ -49,6 +49,15 @@ class SliceStorePropertyTest {
                 seed, random, RandomConditions.addConditions(random, RandomDefinitions.createDefinition(random)));
     }
 
+    @ParameterizedTest
+    @MethodSource("getConditionSeeds")
+    void intersectionsEqualEvaluationFromScratch(long seed) {
+        Random random = new Random(Hashing.addLong(2, seed));
+        Definition definition = RandomDefinitions.addIntersections(random, RandomDefinitions.createDefinition(random));
+        checkDefinition(
+                seed, random, random.nextInt(4) == 0 ? RandomConditions.addConditions(random, definition) : definition);
+    }
+
     private void checkDefinition(long seed, Random random, Definition definition) {
         // About 63 of 100 possible offices exist at first, so the large databases grow past one word of slots.
         boolean isLarge = seed % 10 == 0;

@@ -106,6 +106,13 @@ class DefinitionChangePropertyTest {
         checkVariants(seed, RandomConditions.addConditions(random, RandomDefinitions.createDefinition(random)));
     }
 
+    @ParameterizedTest
+    @MethodSource("getConditionSeeds")
+    void intersectionsStayExact(long seed) throws IOException {
+        random = new SplittableRandom(seed << 32);
+        checkVariants(seed, RandomDefinitions.addIntersections(random, RandomDefinitions.createDefinition(random)));
+    }
+
     private void checkVariants(long seed, Definition base) throws IOException {
         boolean isLarge = seed % 15 == 0;
         database = new RandomDatabase(

@@ -37,11 +37,7 @@ record ModelRules(List<Rule> rules, SortedMap<Integer, KeyKind> foreignKeys) {
 
     List<Rule> listEffectiveRules() {
         return rules.stream()
-                .filter(rule -> switch (rule.selector()) {
-                    case Rule.ChildOf(int key) -> foreignKeys.containsKey(key);
-                    case Rule.ParentOf(int key) -> foreignKeys.containsKey(key);
-                    case Rule.AllOffices _, Rule.OfficeColumn _ -> true;
-                })
+                .filter(rule -> rule.listLinks().stream().allMatch(link -> foreignKeys.containsKey(link.foreignKey())))
                 .toList();
     }
 }

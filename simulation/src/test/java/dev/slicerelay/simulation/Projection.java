@@ -133,12 +133,14 @@ final class Projection {
 
     private Rule projectRule(Rule rule) {
         ModelTable table = tables.get(rule.table());
-        Rule.Selector selector = switch (rule.selector()) {
-            case Rule.AllOffices all -> all;
-            case Rule.OfficeColumn(int column) -> new Rule.OfficeColumn(table.findColumn(column));
-            case Rule.ChildOf(int key) -> new Rule.ChildOf(baseKeys.indexOf(key));
-            case Rule.ParentOf(int key) -> new Rule.ParentOf(baseKeys.indexOf(key));
-        };
+        Rule.Selector selector = Rule.intersectSelectors(rule.listSelectors().stream()
+                .map(basic -> switch (basic) {
+                    case Rule.AllOffices _ -> basic;
+                    case Rule.OfficeColumn(int column) -> new Rule.OfficeColumn(table.findColumn(column));
+                    case Rule.ChildOf(int key) -> new Rule.ChildOf(baseKeys.indexOf(key));
+                    case Rule.ParentOf(int key) -> new Rule.ParentOf(baseKeys.indexOf(key));
+                })
+                .toList());
         Rule.Filter filter = rule.filter();
         return new Rule(
                 baseTables.indexOf(rule.table()),

@@ -50,10 +50,16 @@ final class RulesRenamer {
 
     /** Rewrites a rule or an entry under {@code references}. */
     private void rewriteRule(ObjectNode rule) {
-        Stream.of("table", "child_of", "parent_of", "parent")
+        rule.put("table", renameTable(rule.path("table").asText()));
+        rewriteFields(rule, rule.path("table").asText());
+    }
+
+    /** Rewrites a rule, an entry or a selector of {@code all_of}, whose table is now named {@code tableName}. */
+    private void rewriteFields(ObjectNode rule, String tableName) {
+        Stream.of("child_of", "parent_of", "parent")
                 .filter(rule::has)
                 .forEach(key -> rule.put(key, renameTable(rule.path(key).asText())));
-        String tableName = rule.path("table").asText();
+        rule.path("all_of").forEach(selector -> rewriteFields((ObjectNode) selector, tableName));
         renameColumns(rule, "via", rule.path("parent_of").asText(tableName));
         renameColumns(rule, "columns", tableName);
         renameColumns(rule, "parent_columns", rule.path("parent").asText());

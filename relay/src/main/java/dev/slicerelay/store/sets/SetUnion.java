@@ -6,6 +6,7 @@ import static dev.slicerelay.store.sets.OfficeSets.EMPTY;
 import dev.slicerelay.store.memory.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Computes unions of office sets and compares sets, for one thread. A union of one distinct input decodes no set. */
 public final class SetUnion {
@@ -20,11 +21,47 @@ public final class SetUnion {
     private boolean hasWords;
     private boolean hasAllOffices;
 
+    private @Nullable SetIntersection intersection;
+
     SetUnion(SetStore sets, SetDelta delta) {
+        this(sets, delta, new SetInterner(sets));
+    }
+
+    private SetUnion(SetStore sets, SetDelta delta, SetInterner interner) {
         this.sets = sets;
         this.delta = delta;
-        interner = new SetInterner(sets);
+        this.interner = interner;
         decodedSets = delta.getDecodedSets();
+    }
+
+    /** Returns the buffers in which this thread computes an input that is an intersection. */
+    public SetIntersection getIntersection() {
+        if (intersection == null) {
+            intersection = new SetIntersection(sets, new SetUnion(sets, delta, interner));
+        }
+        return intersection;
+    }
+
+    /** Returns the union if it is one of the added sets, and otherwise {@code fallback}. */
+    int findOnlySet(int fallback) {
+        if (hasAllOffices) {
+            return ALL;
+        }
+        return hasWords || parts.size() > 1 ? fallback : parts.isEmpty() ? EMPTY : parts.getInt(0);
+    }
+
+    void addWords(int set, long[] target) {
+        decodedSets.addWords(set, target);
+    }
+
+    /** Returns the members of a union that lacks the set of all offices. */
+    long[] decodeInputs() {
+        long[] bitmap = editWords();
+        prefetchParts();
+        for (int index = 0; index < parts.size(); index++) {
+            decodedSets.addWords(parts.getInt(index), bitmap);
+        }
+        return bitmap;
     }
 
     public void addSet(int set) {
@@ -73,12 +110,7 @@ public final class SetUnion {
         if (!hasWords && parts.size() <= 1) {
             return reset(hasEqualMembers(currentSet, firstPart) ? currentSet : firstPart);
         }
-        long[] bitmap = editWords();
-        prefetchParts();
-        for (int index = 0; index < parts.size(); index++) {
-            decodedSets.addWords(parts.getInt(index), bitmap);
-        }
-        return reset(interner.internBitmap(bitmap, currentSet, firstPart));
+        return reset(interner.internBitmap(decodeInputs(), currentSet, firstPart));
     }
 
     /**

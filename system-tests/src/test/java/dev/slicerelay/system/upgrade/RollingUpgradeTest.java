@@ -136,6 +136,10 @@ class RollingUpgradeTest {
         CommandResult earlyInit = fleet.runInit(CURRENT, RULES);
         assertThat(earlyInit.exitStatus()).isEqualTo(2);
         assertThat(earlyInit.stderr()).contains(second.getAddress());
+        CommandResult allOfInit = fleet.runInit(
+                CURRENT, RULES.replace("sale, office_column: branch_id", "sale, all_of: [{office_column: branch_id}]"));
+        assertThat(allOfInit.exitStatus()).isEqualTo(2);
+        assertThat(allOfInit.stderr()).contains(second.getAddress());
         fleet.restartNode(online.getFirst(), CURRENT);
         source.execute("ALTER TABLE sale ADD channel text DEFAULT 'till'");
         waitForOffices(CURRENT, online);

@@ -34,6 +34,7 @@ public final class ResolvedRules {
     private final Map<JoinEdge, List<String>> referencingColumns = new LinkedHashMap<>();
     private final List<RootRule> rootRules = new ArrayList<>();
     private final List<JoinEdge> selectingEdges = new ArrayList<>();
+    private final List<IntersectionRule> intersectionRules = new ArrayList<>();
     private final Map<Relation, List<String>> replicatedColumns = new LinkedHashMap<>();
     private final Map<Relation, Set<String>> excludedColumns = new LinkedHashMap<>();
     private final Set<Relation> excludedRelations = new HashSet<>();
@@ -151,6 +152,10 @@ public final class ResolvedRules {
         return rootRules;
     }
 
+    List<IntersectionRule> getIntersectionRules() {
+        return intersectionRules;
+    }
+
     List<JoinEdge> getSelectingEdges() {
         return selectingEdges;
     }
@@ -188,25 +193,45 @@ public final class ResolvedRules {
 
     private void addRule(JsonNode rule) {
         Relation relation = findRelation(rule.path("table").asText());
-        String predicate = rule.path("where").asText("true");
         markReplicated(relation);
-        if (rule.has("child_of")) {
-            Relation parent = findRelation(rule.path("child_of").asText());
-            findEdges(relation, parent, rule).forEach(edge -> selectingEdges.add(edge.forRule(false, predicate)));
-        } else if (rule.has("parent_of")) {
-            Relation child = findRelation(rule.path("parent_of").asText());
-            findEdges(child, relation, rule).forEach(edge -> selectingEdges.add(edge.forRule(true, predicate)));
+        IntersectionRule selectors = new IntersectionRule(relation, new ArrayList<>(), new ArrayList<>());
+        addSelector(selectors, rule, rule.path("where").asText("true"));
+        if (rule.has("all_of")) {
+            intersectionRules.add(selectors);
         } else {
-            String condition = rule.has("office_column")
+            rootRules.addAll(selectors.roots());
+            selectors.edgeGroups().forEach(selectingEdges::addAll);
+        }
+    }
+
+    private void addSelector(IntersectionRule rule, JsonNode selector, String predicate) {
+        Relation relation = rule.relation();
+        if (selector.has("all_of")) {
+            selector.path("all_of").forEach(nested -> addSelector(rule, nested, predicate));
+        } else if (selector.has("child_of")) {
+            Relation parent = findRelation(selector.path("child_of").asText());
+            rule.edgeGroups()
+                    .add(findEdges(relation, parent, selector).stream()
+                            .map(edge -> edge.forRule(false, predicate))
+                            .toList());
+        } else if (selector.has("parent_of")) {
+            Relation child = findRelation(selector.path("parent_of").asText());
+            rule.edgeGroups()
+                    .add(findEdges(child, relation, selector).stream()
+                            .map(edge -> edge.forRule(true, predicate))
+                            .toList());
+        } else {
+            String condition = selector.has("office_column")
                     ? "office.id = t."
                             + Queries.quoteIdentifier(findColumn(
-                                    relation, rule.path("office_column").asText()))
+                                    relation, selector.path("office_column").asText()))
                     : "true";
-            rootRules.add(new RootRule(
-                    relation,
-                    "SELECT t.tableoid, t.ctid, office.id::text AS office_id FROM "
-                            + relation.formatSubquery(predicate, "t") + " JOIN (" + officeQuery + ") office ON "
-                            + condition));
+            rule.roots()
+                    .add(new RootRule(
+                            relation,
+                            "SELECT t.tableoid, t.ctid, office.id::text AS office_id FROM "
+                                    + relation.formatSubquery(predicate, "t") + " JOIN (" + officeQuery + ") office ON "
+                                    + condition));
         }
     }
 

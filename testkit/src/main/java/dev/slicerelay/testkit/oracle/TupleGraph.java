@@ -1,9 +1,11 @@
 package dev.slicerelay.testkit.oracle;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -19,9 +21,34 @@ interface TupleGraph {
         for (RootRule rule : rules.getRootRules()) {
             slice.computeIfAbsent(rule.relation(), _ -> new HashSet<>()).addAll(findRoots(rule, officeId));
         }
-        addReachableRows(slice, rules.getSelectingEdges());
+        boolean hasNewRows = true;
+        while (hasNewRows) {
+            addReachableRows(slice, rules.getSelectingEdges());
+            hasNewRows = false;
+            for (IntersectionRule rule : rules.getIntersectionRules()) {
+                Set<TupleId> rows = intersectSelectors(rule, slice, officeId);
+                hasNewRows |= slice.computeIfAbsent(rule.relation(), _ -> new HashSet<>())
+                        .addAll(rows);
+            }
+        }
         addReachableRows(slice, rules.getReferenceEdges());
         return slice;
+    }
+
+    private Set<TupleId> intersectSelectors(
+            IntersectionRule rule, Map<Relation, Set<TupleId>> selected, String officeId) throws SQLException {
+        List<Set<TupleId>> matches = new ArrayList<>();
+        for (RootRule root : rule.roots()) {
+            matches.add(new HashSet<>(findRoots(root, officeId)));
+        }
+        for (List<JoinEdge> edges : rule.edgeGroups()) {
+            matches.add(new HashSet<>());
+            for (JoinEdge edge : edges) {
+                matches.getLast().addAll(followEdge(edge, selected.getOrDefault(edge.from(), Set.of())));
+            }
+        }
+        matches.stream().skip(1).forEach(matches.getFirst()::retainAll);
+        return matches.getFirst();
     }
 
     private void addReachableRows(Map<Relation, Set<TupleId>> slice, Collection<JoinEdge> edges) throws SQLException {
