@@ -6,6 +6,8 @@ import java.util.Set;
  * Receives the row changes of a batch. The last call for a key decides, except that in a table with a
  * {@link dev.slicerelay.model.SyntheticKey} each call adds or removes one copy of a row.
  *
+ * <p>An upsert after the {@link #deleteRow} of its key creates another row, unless the two have the same values.
+ *
  * <p>Each row belongs to the partition of its last upsert. A partition is named by the 32 bits of its object id.
  */
 public interface RowSink {

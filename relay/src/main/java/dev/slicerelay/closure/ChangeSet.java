@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeSet {
     public static final int BLOCK_SIZE = Long.SIZE;
-    public static final ChangeSet EMPTY =
-            new ChangeSet(new SlotMaps(SpillArray.EMPTY, 0), new long[0], 0, null, new int[0], Int2IntMaps.EMPTY_MAP);
+    public static final ChangeSet EMPTY = new ChangeSet(
+            new SlotMaps(SpillArray.EMPTY, 0), new long[0], 0, null, new int[0], Int2IntMaps.EMPTY_MAP, false);
 
     // A block's descriptor starts with the offset of each slot map.
     static final int LOSSES = 0;
@@ -62,6 +62,7 @@ public final class ChangeSet {
 
     private final int[] toggledSlots;
     private final Int2IntMap tableIndexesById;
+    private final boolean mayHaveReinsertedRows;
 
     /** The current offices need it for a fraction of a second, and it is cheaper to rebuild than to keep through a collection. */
     private volatile @Nullable WeakReference<SlotEntries> slotEntries;
@@ -93,7 +94,9 @@ public final class ChangeSet {
             int size,
             @Nullable SlotSummary summary,
             int[] toggledSlots,
-            Int2IntMap tableIndexesById) {
+            Int2IntMap tableIndexesById,
+            boolean mayHaveReinsertedRows) {
+        this.mayHaveReinsertedRows = mayHaveReinsertedRows;
         this.maps = maps;
         words = maps.words();
         this.descriptors = descriptors;
@@ -123,6 +126,11 @@ public final class ChangeSet {
     /** Returns the slots of the offices that the batch created or deleted. The entries do not describe their change. */
     public int[] getToggledSlots() {
         return toggledSlots.clone();
+    }
+
+    /** Returns whether the two versions of an entry can have different creation horizons, because the batch has deleted and reused its key. */
+    public boolean mayHaveReinsertedRows() {
+        return mayHaveReinsertedRows;
     }
 
     /** Returns the {@link #packRow} of the entry's table and row. */

@@ -53,10 +53,17 @@ final class ChangeSetBuilder {
                             size,
                             ENTRIES_PER_TASK,
                             (worker, start, end) -> writeBlocks(order, start, end, descriptors, worker));
+            boolean hasReinsertedRows = touched.stream().anyMatch(table -> table.changes.hasReinsertedRows);
             touched.forEach(table -> table.changes.clear());
             SlotMaps maps = new SlotMaps(words, slotLimit);
             return new ChangeSet(
-                    maps, descriptors, size, summarizeSlots(maps, descriptors, size), toggledSlots, tableIndexesById);
+                    maps,
+                    descriptors,
+                    size,
+                    summarizeSlots(maps, descriptors, size),
+                    toggledSlots,
+                    tableIndexesById,
+                    hasReinsertedRows);
         }
     }
 

@@ -58,6 +58,7 @@ public final class RowRangeReader {
                 size,
                 null,
                 new int[0],
-                Int2IntMaps.singleton(tableId, table));
+                Int2IntMaps.singleton(tableId, table),
+                false);
     }
 }

@@ -51,6 +51,9 @@ final class StoredTable {
 
     private final RowSet deletedRows = new RowSet();
 
+    /** The rows that the batch has deleted by their keys, and not with their partitions. */
+    private final RowSet freedRows = new RowSet();
+
     /** The rows whose only write in the batch has changed no column that the key graph reads. */
     private final RowSet valueUpdates = new RowSet();
 
@@ -226,22 +229,26 @@ final class StoredTable {
                     write.image);
         } else if (write.row != KeyIndex.NOT_FOUND && partitions.getInt(write.row) == write.partition) {
             deletedRows.add(write.row);
+            freedRows.add(write.row);
         }
     }
 
     private void writeImage(int row, WriteGroup.Write write, byte[] image) {
         setPartition(row, write.partition);
         deletedRows.remove(row);
-        if (write.difference == WriteGroup.Difference.NONE) {
+        boolean isReinserted = freedRows.contains(row);
+        if (write.difference == WriteGroup.Difference.NONE && !(isReinserted && changes.rows.contains(row))) {
             return;
         }
+        changes.hasReinsertedRows |= isReinserted;
         if (write.difference == WriteGroup.Difference.VALUES && !changes.rows.contains(row)) {
             valueUpdates.add(row);
         } else {
             valueUpdates.remove(row);
         }
         long horizon = resources.getPosition().horizon() + 1;
-        index.writeImage(row, image, horizon, write.comparedAddress == ABSENT ? horizon : write.createdHorizon);
+        index.writeImage(
+                row, image, horizon, write.comparedAddress == ABSENT || isReinserted ? horizon : write.createdHorizon);
         changes.recordRow(row, write.comparedAddress, getSet(row));
         blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
         recordSectionHorizon(row >> BLOCK_SHIFT, horizon);
@@ -302,6 +309,7 @@ final class StoredTable {
 
     /** Deletes the rows for which a delete was the batch's last write. */
     void applyDeletes() {
+        freedRows.clear();
         deletedRows.drain(row -> {
             if (index.getAddress(row) != ABSENT) {
                 changes.recordRow(row, index.getAddress(row), getSet(row));

@@ -8,6 +8,9 @@ final class TableChanges implements AutoCloseable {
     /** The touched rows. */
     final RowSet rows = new RowSet();
 
+    /** See {@link ChangeSet#mayHaveReinsertedRows}. */
+    boolean hasReinsertedRows;
+
     private final StoreResources resources;
     private SpillArray entries;
 
@@ -42,6 +45,7 @@ final class TableChanges implements AutoCloseable {
 
     void clear() {
         rows.clear();
+        hasReinsertedRows = false;
         entries.close();
         entries = resources.createSpillArray();
     }

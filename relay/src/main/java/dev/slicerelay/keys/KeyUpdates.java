@@ -24,8 +24,8 @@ public final class KeyUpdates {
     /** The hashes are those of the row's images, or 0 if they are unknown. */
     record Update(ByteBuffer oldKey, long oldHash, ByteBuffer newKey, long newHash) {}
 
-    /** Adds the record of an update, if it changes the key. Both rows have all columns of {@code table}. */
-    public void addRecord(Table table, Row oldRow, Row newRow) {
+    /** Adds the record of an update, and returns true, if it changes the key. Both rows have all columns of {@code table}. */
+    public boolean addRecord(Table table, Row oldRow, Row newRow) {
         for (int column : table.keyColumns()) {
             if (!oldRow.hasEqualValue(newRow, column)) {
                 addUpdate(
@@ -33,9 +33,10 @@ public final class KeyUpdates {
                         new Update(
                                 ByteBuffer.wrap(RowWriter.encodeKey(table, oldRow)), oldRow.computeHash(),
                                 ByteBuffer.wrap(RowWriter.encodeKey(table, newRow)), newRow.computeHash()));
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     /** Adds an update of which only the keys are known. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -30,6 +31,8 @@ final class SliceStoreChecker {
     private final Deque<Batch> unreleasedBatches = new ArrayDeque<>();
     private final Map<RowKey, Long> createdHorizons = new HashMap<>();
     private Map<RowKey, RowState> states = Map.of();
+    private Map<RowKey, byte[]> images = Map.of();
+    private final Set<RowKey> deletedKeys = new HashSet<>();
     private BitSet officeSlots = new BitSet();
 
     SliceStoreChecker(SliceStore sliceStore, Map<RowKey, byte[]> rows) {
@@ -37,7 +40,15 @@ final class SliceStoreChecker {
         checkRows(rows);
     }
 
+    /** States that the next batch has {@code writes}. A key that it deletes and then gives other values is another row. */
+    void expectWrites(List<RandomDatabase.Write> writes) {
+        writes.stream().filter(write -> write.image() == null).forEach(write -> deletedKeys.add(write.key()));
+    }
+
     void checkCommit(ChangeSet changeSet, Map<RowKey, byte[]> rows) {
+        deletedKeys.removeIf(key ->
+                !rows.containsKey(key) || !states.containsKey(key) || Arrays.equals(rows.get(key), images.get(key)));
+        createdHorizons.keySet().removeAll(deletedKeys);
         Map<RowKey, RowState> oldStates = states;
         BitSet toggledSlots = officeSlots;
         checkRows(rows);
@@ -58,6 +69,7 @@ final class SliceStoreChecker {
         }
         assertThat(decodeChanges(changeSet)).isEqualTo(expected);
         unreleasedBatches.add(new Batch(horizon, changeSet, expected));
+        deletedKeys.clear();
     }
 
     /** A change set omits the offices that keep an unchanged row. */
@@ -104,7 +116,7 @@ final class SliceStoreChecker {
         }
         assertThat(sliceStore.getImages().getChangedHorizon(address)).isEqualTo(horizon);
         assertThat(sliceStore.getImages().getCreatedHorizon(address) == horizon)
-                .isEqualTo(change.oldState().equals(ABSENT_STATE));
+                .isEqualTo(change.oldState().equals(ABSENT_STATE) || deletedKeys.contains(key));
         change.newState().slots().stream().limit(1).forEach(slot -> {
             List<Integer> scanned = new ArrayList<>();
             sliceStore.scanRows(
@@ -116,6 +128,7 @@ final class SliceStoreChecker {
     private void checkRows(Map<RowKey, byte[]> rows) {
         assertThat(sliceStore.getRowCount()).isEqualTo(rows.size());
         states = new HashMap<>();
+        images = Map.copyOf(rows);
         createdHorizons.keySet().retainAll(rows.keySet());
         Map<Long, RowKey> keysByAddress = new HashMap<>();
         rows.forEach((key, image) -> {

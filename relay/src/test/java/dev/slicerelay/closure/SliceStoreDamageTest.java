@@ -168,8 +168,11 @@ class SliceStoreDamageTest {
                     .hasSize(pageFileBytes);
         }
         try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
-            new SliceStoreChecker(sliceStore, database.copyRows())
-                    .checkCommit(runTransaction(sliceStore), database.copyRows());
+            SliceStoreChecker checker = new SliceStoreChecker(sliceStore, database.copyRows());
+            List<RandomDatabase.Write> writes = database.runTransaction(30);
+            writes.forEach(write -> write.applyTo(sliceStore));
+            checker.expectWrites(writes);
+            checker.checkCommit(commitNext(sliceStore), database.copyRows());
         }
     }
 

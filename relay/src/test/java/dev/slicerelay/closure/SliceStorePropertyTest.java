@@ -130,6 +130,7 @@ class SliceStorePropertyTest {
                         random.nextInt(
                                 sliceStore.getDefinition().schema().tables().size()));
             }
+            checker.expectWrites(writes);
             checker.checkCommit(commitNext(sliceStore), database.copyRows());
             releasedHorizon = Math.max(releasedHorizon, sliceStore.getPosition().horizon() - random.nextInt(6));
             checker.releaseHorizons(releasedHorizon);

@@ -147,6 +147,6 @@ class SlotMapsTest {
         SlotMaps maps = new SlotMaps(words, slotLimit);
         SlotSummary summary =
                 hasSummary ? new SlotSummary(maps, descriptors, entries.length, new WorkerPool(sets)) : null;
-        return new ChangeSet(maps, descriptors, entries.length, summary, new int[0], Int2IntMaps.EMPTY_MAP);
+        return new ChangeSet(maps, descriptors, entries.length, summary, new int[0], Int2IntMaps.EMPTY_MAP, false);
     }
 }

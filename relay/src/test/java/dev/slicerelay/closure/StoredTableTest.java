@@ -88,6 +88,31 @@ class StoredTableTest {
     }
 
     @Test
+    void givesTheRowOfAReusedKeyANewCreationHorizon() {
+        Column value = new Column(2, "value", ValueKind.INTEGER, 0, "bigint", true);
+        sliceStore.close();
+        table = createTable(List.of(KEY, value));
+        sliceStore = SliceStore.create(directory, createDefinition(table));
+        for (int id = 0; id < 4; id++) {
+            sliceStore.loadRows(0, List.of(encodeRow(id, 0)));
+        }
+        commitNext(sliceStore);
+        sliceStore.deleteRow(0, encodeKey(0));
+        sliceStore.upsertRow(0, encodeRow(0, 1));
+        sliceStore.deleteRow(0, encodeKey(1));
+        sliceStore.upsertRow(0, encodeRow(1, 0));
+        sliceStore.upsertRow(0, encodeRow(2, 1));
+        sliceStore.upsertRow(0, encodeRow(3, 1));
+        sliceStore.deleteRow(0, encodeKey(3));
+        sliceStore.upsertRow(0, encodeRow(3, 1));
+        commitNext(sliceStore);
+        long horizon = sliceStore.getPosition().horizon();
+        assertThat(List.of(0, 1, 2, 3))
+                .map(id -> sliceStore.getImages().getCreatedHorizon(findAddress(id)))
+                .containsExactly(horizon, 0L, 0L, horizon);
+    }
+
+    @Test
     void deletesOnlyTheRowsOfTheNamedPartitions() {
         Random random = new Random(0);
         for (int id = 0; id < 9; id++) {
@@ -146,6 +171,11 @@ class StoredTableTest {
     /** The value exceeds 32 bits, so that each look-up reads the key from an image. */
     private static String formatKey(int id) {
         return Long.toString((1L << 40) + id);
+    }
+
+    private byte[] encodeRow(int id, int value) {
+        return CopyText.forRows(createDefinition(table).schema(), 0)
+                .parseValues(column -> column == 0 ? formatKey(id) : Integer.toString(value));
     }
 
     private byte[] encodeKey(int id) {

@@ -168,9 +168,10 @@ class CatchUpPropertyTest {
 
     private void applyWrite(SliceStore sliceStore, Key key) {
         Version version = rows.get(key);
-        if (version == null) {
+        if (version == null || (key.id() + states.size()) % 3 == 0) {
             sliceStore.deleteRow(key.entity().ordinal(), SyntheticFinvale.encodeKey(key.id()));
-        } else {
+        }
+        if (version != null) {
             sliceStore.upsertRow(key.entity().ordinal(), version.encodeRow(key));
         }
     }

@@ -92,12 +92,7 @@ final class DecodingPipeline {
 
     private void addRecords(List<RecordDecoder.ChangeRecord> records) throws IOException {
         for (RecordDecoder.ChangeRecord record : records) {
-            if (record.oldImage() != null) {
-                batch.changes().addImage(record.leaf(), record.oldImage(), -1);
-            }
-            if (record.newImage() != null) {
-                batch.changes().addImage(record.leaf(), record.newImage(), 1);
-            }
+            batch.changes().addRecord(record);
         }
     }
 }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.Closeable;
 import java.io.IOException;
@@ -45,6 +46,9 @@ final class NetChange implements Closeable {
     private static final int KEY_RANGE_BITS = 12;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
+    /** Added to the count of an old image whose record frees its key. The lowest byte of the sum stays the net count. */
+    private static final int FREED_KEY_COUNT = 1 << Byte.SIZE;
+
     private final List<Table> tables;
     private final Path spillDirectory;
     private final long memoryLimit;
@@ -52,6 +56,9 @@ final class NetChange implements Closeable {
     private final Object2IntLinkedOpenHashMap<TableBytes> counts = new Object2IntLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<RowReader> readers = new Int2ObjectOpenHashMap<>();
     private final List<SpillFile> partitions = new ArrayList<>();
+    /** The keys that a record has freed, and that have a row again. */
+    private final List<TableBytes> reusedKeys = new ArrayList<>();
+
     private final List<TableBytes> upsertedImages = new ArrayList<>();
     private final List<TableBytes> deletedKeys = new ArrayList<>();
     private final List<MultisetChange> multisetChanges = new ArrayList<>();
@@ -77,6 +84,19 @@ final class NetChange implements Closeable {
         this.spillDirectory = spillDirectory;
         this.memoryLimit = memoryLimit;
         this.depth = depth;
+    }
+
+    void addRecord(RecordDecoder.ChangeRecord record) throws IOException {
+        if (record.oldImage() != null) {
+            addImage(record.leaf(), record.oldImage(), getOldImageCount(record));
+        }
+        if (record.newImage() != null) {
+            addImage(record.leaf(), record.newImage(), 1);
+        }
+    }
+
+    private int getOldImageCount(RecordDecoder.ChangeRecord record) {
+        return record.freesKey() && !tables.get(record.leaf()).hasSyntheticKey() ? FREED_KEY_COUNT - 1 : -1;
     }
 
     void addImage(int table, byte[] image, int count) throws IOException {
@@ -112,7 +132,7 @@ final class NetChange implements Closeable {
                     int partition =
                             computePartition(tables.get(record.leaf()), wrapImage(ownReaders, record.leaf(), image));
                     entries.computeIfAbsent(partition, (int _) -> new SpillFile.EncodedEntries())
-                            .addEntry(record.leaf(), image, count);
+                            .addEntry(record.leaf(), image, count < 0 ? getOldImageCount(record) : count);
                 }
             }
         }
@@ -127,20 +147,18 @@ final class NetChange implements Closeable {
     }
 
     /**
-     * Makes at most one call to {@code sink} for each row. The tables of this object are {@code relations}, no two of which share a key.
+     * Makes one call to {@code sink} for each changed row, and two for a reused key. The tables of this object are {@code relations}, no two of which share a key.
      *
      * @param triggerCounts gives for the index of a relation how often each of its images has been added
      */
     void emitChanges(RowSink sink, List<LeafRelation> relations, IntUnaryOperator triggerCounts) throws IOException {
         reduceCounts();
+        emitDeletes(reusedKeys, sink, relations);
         for (TableBytes image : upsertedImages) {
             LeafRelation relation = relations.get(image.table);
             sink.upsertRow(relation.table(), relation.getPartition(), image.bytes);
         }
-        for (TableBytes key : deletedKeys) {
-            LeafRelation relation = relations.get(key.table);
-            sink.deleteRow(relation.table(), relation.getPartition(), key.bytes);
-        }
+        emitDeletes(deletedKeys, sink, relations);
         for (MultisetChange change : multisetChanges) {
             LeafRelation relation = relations.get(change.table);
             int copyCount = change.count / triggerCounts.applyAsInt(change.table);
@@ -152,6 +170,13 @@ final class NetChange implements Closeable {
             }
         }
         emitPartitions(reduced -> reduced.emitChanges(sink, relations, triggerCounts));
+    }
+
+    private static void emitDeletes(List<TableBytes> keys, RowSink sink, List<LeafRelation> relations) {
+        for (TableBytes key : keys) {
+            LeafRelation relation = relations.get(key.table);
+            sink.deleteRow(relation.table(), relation.getPartition(), key.bytes);
+        }
     }
 
     /** Other threads reduce the following partitions meanwhile, as far as they fit in the memory limit together. */
@@ -218,19 +243,28 @@ final class NetChange implements Closeable {
     void reduceCounts() {
         Set<TableBytes> upsertedKeys = new ObjectOpenHashSet<>(counts.size());
         List<TableBytes> oldKeys = new ArrayList<>();
+        Set<TableBytes> freedKeys = new ObjectLinkedOpenHashSet<>(0);
         counts.object2IntEntrySet().fastForEach(entry -> {
             TableBytes row = entry.getKey();
 
             if (tables.get(row.table).hasSyntheticKey()) {
                 multisetChanges.add(new MultisetChange(
                         row.table, entry.getIntValue() > 0 ? row.bytes : extractKey(row).bytes, entry.getIntValue()));
-            } else if (entry.getIntValue() > 0) {
-                upsertedKeys.add(extractKey(row));
+                return;
+            }
+            TableBytes key = extractKey(row);
+            byte netCount = (byte) entry.getIntValue();
+            if (netCount != entry.getIntValue()) {
+                freedKeys.add(key);
+            }
+            if (netCount > 0) {
+                upsertedKeys.add(key);
                 upsertedImages.add(row);
-            } else {
-                oldKeys.add(extractKey(row));
+            } else if (netCount < 0) {
+                oldKeys.add(key);
             }
         });
+        freedKeys.stream().filter(upsertedKeys::contains).forEach(reusedKeys::add);
         for (TableBytes key : oldKeys) {
             if (!upsertedKeys.contains(key)) {
                 deletedKeys.add(key);

@@ -38,9 +38,10 @@ public final class RecordDecoder {
      * The reliable images of a change record.
      *
      * @param leaf an index into {@link #getRelations}
+     * @param freesKey whether the record deletes the row of {@code oldImage}, or gives it another key
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record ChangeRecord(int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage) {}
+    record ChangeRecord(int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage, boolean freesKey) {}
 
     /** Creates a decoder that omits the records of all relations but the keys of {@code layouts}. */
     RecordDecoder(Definition definition, Map<LeafRelation, RecordLayouts> layouts) {
@@ -105,24 +106,23 @@ public final class RecordDecoder {
             if (tuple.oldRow() == null && tuple.newRow() == null) {
                 reads.requireCopy(relations.get(leaf), "one of its rows could not be journaled");
             } else {
-                records.add(new ChangeRecord(
-                        leaf,
-                        decodeImage(leaf, tuple.oldRow(), tuple.xid(), reads),
-                        decodeImage(leaf, tuple.newRow(), tuple.xid(), reads)));
-                addKeyUpdate(records.getLast(), keyUpdates);
+                byte[] oldImage = decodeImage(leaf, tuple.oldRow(), tuple.xid(), reads);
+                byte[] newImage = decodeImage(leaf, tuple.newRow(), tuple.xid(), reads);
+                boolean freesKey = tuple.newRow() == null
+                        || (oldImage != null && newImage != null && addKeyUpdate(leaf, oldImage, newImage, keyUpdates));
+                records.add(new ChangeRecord(leaf, oldImage, newImage, freesKey));
             }
         }
         return records;
     }
 
-    private void addKeyUpdate(ChangeRecord record, KeyUpdates keyUpdates) {
-        if (record.oldImage() != null && record.newImage() != null) {
-            int tableIndex = relations.get(record.leaf()).table();
-            Table table = schema.getTable(tableIndex);
-            RowReader[] rows = readers.computeIfAbsent(tableIndex, (int _) ->
-                    new RowReader[] {new RowReader(table.columns()), new RowReader(table.columns())});
-            keyUpdates.addRecord(table, rows[0].wrap(record.oldImage()), rows[1].wrap(record.newImage()));
-        }
+    /** Returns whether the update changes the key. */
+    private boolean addKeyUpdate(int leaf, byte[] oldImage, byte[] newImage, KeyUpdates keyUpdates) {
+        int tableIndex = relations.get(leaf).table();
+        Table table = schema.getTable(tableIndex);
+        RowReader[] rows = readers.computeIfAbsent(tableIndex, (int _) ->
+                new RowReader[] {new RowReader(table.columns()), new RowReader(table.columns())});
+        return keyUpdates.addRecord(table, rows[0].wrap(oldImage), rows[1].wrap(newImage));
     }
 
     private byte @Nullable [] decodeImage(int leaf, @Nullable ByteBuffer text, long xid, RequiredReads reads) {

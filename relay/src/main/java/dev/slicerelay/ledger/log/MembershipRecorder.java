@@ -18,6 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Turns a batch into entries of the membership log. Inserts are not logged, because a row's creation horizon implies them.
+ * Where the batch has reused a key, the old row is logged as lost by every office that had it.
  *
  * <p>The moved rows of a table are collected in groups, with a mask of the group's rows for each office. A large group is stored
  * once, and each distinct mask becomes an entry that selects from it. A small group is split by its rows' sets of offices
@@ -47,6 +48,9 @@ public final class MembershipRecorder {
     private int tableId;
     private long keyBytes;
 
+    /** The entries of the current block whose key has gone to another row. */
+    private long reinsertedEntries;
+
     private MembershipRecorder(MembershipLog log, Slices slices, ChangeSet changes) {
         this.log = log;
         this.changes = changes;
@@ -69,8 +73,10 @@ public final class MembershipRecorder {
     }
 
     private void recordBlock(long horizon, int block) {
-        long lostEntries = changes.getMovedEntries(ChangeSet.Side.BEFORE, block);
-        long movedEntries = lostEntries | changes.getMovedEntries(ChangeSet.Side.AFTER, block);
+        reinsertedEntries = changes.mayHaveReinsertedRows() ? findReinsertedEntries(block) : 0;
+        long lostEntries = changes.getMovedEntries(ChangeSet.Side.BEFORE, block)
+                | (reinsertedEntries == 0 ? 0 : reinsertedEntries & changes.getEntries(ChangeSet.Side.BEFORE, block));
+        long movedEntries = lostEntries | (changes.getMovedEntries(ChangeSet.Side.AFTER, block) & ~reinsertedEntries);
         if (movedEntries == 0) {
             return;
         }
@@ -101,6 +107,21 @@ public final class MembershipRecorder {
         }
     }
 
+    private long findReinsertedEntries(int block) {
+        long reinserted = 0;
+        for (long entries = changes.getEntries(ChangeSet.Side.AFTER, block); entries != 0; entries &= entries - 1) {
+            int entry = block * ChangeSet.BLOCK_SIZE + Long.numberOfTrailingZeros(entries);
+            long oldAddress = changes.getOldAddress(entry);
+            long newAddress = changes.getNewAddress(entry);
+            if (oldAddress != RowImages.ABSENT
+                    && oldAddress != newAddress
+                    && images.getCreatedHorizon(oldAddress) != images.getCreatedHorizon(newAddress)) {
+                reinserted |= Long.lowestOneBit(entries);
+            }
+        }
+        return reinserted;
+    }
+
     private void addRow(int row, long address, boolean needsKey) {
         byte[] key = needsKey ? RowWriter.extractKey(schema.getTable(table), images.readImage(address)) : NO_KEY;
         keyBytes += key.length;
@@ -114,12 +135,16 @@ public final class MembershipRecorder {
         }
         int firstRank = rows.size() - Long.bitCount(entries);
         int word = firstRank / Long.SIZE;
-        changes.scanMoves(block, entries, (slot, blockMask) -> {
+        ChangeSet.MaskConsumer consumer = (slot, blockMask) -> {
             long bits = Long.compress(blockMask, entries);
             LongArrayList mask = masksBySlot.computeIfAbsent(slot, _ -> new LongArrayList(2));
             addWord(mask, word, bits << firstRank);
             addWord(mask, word + 1, bits >>> 1 >>> ~firstRank);
-        });
+        };
+        changes.scanMoves(block, entries & ~reinsertedEntries, consumer);
+        if ((entries & reinsertedEntries) != 0) {
+            changes.scanMasks(ChangeSet.Side.BEFORE, block, entries & reinsertedEntries, consumer);
+        }
     }
 
     /** {@code wordIndex} is at most one less than the index of the mask's last word. */

@@ -4,22 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.RecordingSink;
 import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.capture.feed.RecordDecoder.ChangeRecord;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;
-import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
-import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,48 +47,73 @@ class NetChangeTest {
     /** The limits give no spill, one level of partitions and two levels. Version 0 means that the row does not exist. */
     @ParameterizedTest
     @ValueSource(longs = {1 << 30, 50_000, 2_500})
-    void shuffledImagesGiveFinalVersions(long memoryLimit, @TempDir Path directory) throws IOException {
+    void shuffledRecordsGiveFinalVersionsAndReusedKeys(long memoryLimit, @TempDir Path directory) throws IOException {
         Random random = new Random(memoryLimit);
-        RecordingSink sink = new RecordingSink();
-        sink.beginRebuild(new Definition(0, SCHEMA, 0, true, List.of()));
-        List<Map.Entry<byte[], Integer>> images = new ArrayList<>();
-        List<String> expectedRows = new ArrayList<>();
-        for (int key = 0; key < KEY_COUNT; key++) {
+        List<ChangeRecord> records = new ArrayList<>();
+        Map<Long, List<String>> expectedCalls = new HashMap<>();
+        for (long key = 0; key < KEY_COUNT; key++) {
             int[] versions = random.ints(random.nextInt(1, 8), 0, 4).toArray();
-            for (int index = 0; index < versions.length; index++) {
-                if (versions[index] == 0) {
-                    continue;
-                }
-                byte[] image = CopyText.forRows(SCHEMA, 0).parseLine((key + "\t" + versions[index]).getBytes(UTF_8));
-                if (index == 0) {
-                    sink.upsertRow(0, RowSink.UNPARTITIONED, image);
-                } else {
-                    images.add(Map.entry(image, 1));
-                }
-                if (index == versions.length - 1) {
-                    expectedRows.add(key + "|" + versions[index]);
-                } else {
-                    images.add(Map.entry(image, -1));
+            boolean wasFreed = false;
+            for (int index = 1; index < versions.length; index++) {
+                if (versions[index] != versions[index - 1]) {
+                    wasFreed |= versions[index] == 0;
+                    records.add(new ChangeRecord(
+                            0,
+                            encodeImage(key, versions[index - 1]),
+                            encodeImage(key, versions[index]),
+                            versions[index] == 0));
                 }
             }
+            int lastVersion = versions[versions.length - 1];
+            if (lastVersion != versions[0]) {
+                expectedCalls.put(
+                        key,
+                        Stream.of(wasFreed ? "delete" : "", lastVersion == 0 ? "" : "upsert " + lastVersion)
+                                .filter(call -> !call.isEmpty())
+                                .toList());
+            }
         }
-        Collections.shuffle(images, random);
+        Collections.shuffle(records, random);
+        CallList sink = new CallList();
         try (NetChange change = new NetChange(SCHEMA.tables(), directory, memoryLimit)) {
-            for (Map.Entry<byte[], Integer> image : images) {
+            for (ChangeRecord record : records) {
                 if (change.isSpilled() && random.nextBoolean()) {
-                    change.addPartitionedImages(change.partitionImages(List.of(
-                            image.getValue() < 0
-                                    ? new RecordDecoder.ChangeRecord(0, image.getKey(), null)
-                                    : new RecordDecoder.ChangeRecord(0, null, image.getKey()))));
+                    change.addPartitionedImages(change.partitionImages(List.of(record)));
                 } else {
-                    change.addImage(0, image.getKey(), image.getValue());
+                    change.addRecord(record);
                 }
             }
             change.emitChanges(sink, List.of(new LeafRelation(0, 1, 1)), _ -> 1);
         }
-        sink.commitBatch(Position.NONE);
-        assertThat(sink.getCommits().getLast().getRows("item"))
-                .isEqualTo(expectedRows.stream().sorted().toList());
+        assertThat(sink.callsByKey).isEqualTo(expectedCalls);
         assertThat(directory).isEmptyDirectory();
+    }
+
+    private static byte @Nullable [] encodeImage(long key, int version) {
+        return version == 0 ? null : CopyText.forRows(SCHEMA, 0).parseLine((key + "\t" + version).getBytes(UTF_8));
+    }
+
+    private static final class CallList implements RowSink {
+        final Map<Long, List<String>> callsByKey = new HashMap<>();
+
+        @Override
+        public void upsertRow(int table, int partition, byte[] image) {
+            Row row = new RowReader(SCHEMA.getTable(table).columns()).wrap(image);
+            addCall(row, "upsert " + row.getLong(1));
+        }
+
+        @Override
+        public void deleteRow(int table, int partition, byte[] key) {
+            addCall(RowReader.forKeys(SCHEMA.getTable(table)).wrap(key), "delete");
+        }
+
+        @Override
+        public void replacePartitions(int table, Set<Integer> partitions) {
+            throw new AssertionError("a net change replaces no partition");
+        }
+
+        private void addCall(Row row, String call) {
+            callsByKey.computeIfAbsent(row.getLong(0), _ -> new ArrayList<>()).add(call);
+        }
     }
 }
