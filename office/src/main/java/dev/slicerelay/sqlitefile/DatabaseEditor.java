@@ -1,6 +1,7 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +41,37 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
             throws IOException {
         beginOperation();
         pages.claimTree(rootPageNumber, order);
-        new TreeMerger(new PayloadStore(pages, order), rootPageNumber, changes, uniqueFieldCount, listener).mergeTree();
+        RecordConsumer duplicates = (_, _) -> {
+            throw new DuplicateKeyException(rootPageNumber, uniqueFieldCount);
+        };
+        new TreeMerger(new PayloadStore(pages, order), rootPageNumber, changes, uniqueFieldCount, duplicates, listener)
+                .mergeTree();
         endOperation();
+    }
+
+    /** As {@link #mergeChanges} for an index. It stores each new entry that is not unique, and passes it to {@code duplicates}. */
+    public void mergeEntries(
+            int rootPageNumber, KeyOrder order, ChangeCursor changes, int uniqueFieldCount, RecordConsumer duplicates)
+            throws IOException {
+        beginOperation();
+        pages.claimTree(rootPageNumber, order);
+        new TreeMerger(new PayloadStore(pages, order), rootPageNumber, changes, uniqueFieldCount, duplicates, null)
+                .mergeTree();
+        endOperation();
+    }
+
+    /** Starts an edit of the merges so far, whose pages go to a file in {@code directory}. No earlier one can then be adopted. */
+    public abstract OverlayEdit openOverlay(Path directory) throws IOException;
+
+    /**
+     * Adds {@code edit}, which must stay open, to the commit, or returns false if it is no longer valid. Only the commit may follow an
+     * adoption.
+     */
+    public boolean tryAdoptOverlay(OverlayEdit edit) throws IOException {
+        beginOperation();
+        boolean isAdopted = edit.tryAdopt();
+        endOperation();
+        return isAdopted;
     }
 
     /** Creates an empty b-tree and returns its root page, which the caller must enter in sqlite_schema. */

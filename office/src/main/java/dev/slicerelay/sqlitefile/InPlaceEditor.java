@@ -1,6 +1,7 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** Changes b-trees within one {@link PageTransaction}, which holds the write lock throughout. */
 public final class InPlaceEditor extends DatabaseEditor {
@@ -14,6 +15,11 @@ public final class InPlaceEditor extends DatabaseEditor {
     private InPlaceEditor(InPlacePageStore pages) throws IOException {
         super(pages);
         this.pages = pages;
+    }
+
+    @Override
+    public OverlayEdit openOverlay(Path directory) throws IOException {
+        return new OverlayEdit(pages, pages.getCommittedVersion(), pages.freePages, 0, directory);
     }
 
     /** Writes the free list and the database header, and commits the transaction. */

@@ -15,6 +15,10 @@ final class InPlacePageStore extends PageStore {
         this.transaction = transaction;
     }
 
+    PageSource getCommittedVersion() {
+        return transaction.getBase();
+    }
+
     @Override
     void storePage(int pageNumber, byte[] content) throws IOException {
         transaction.writePage(pageNumber, content);
@@ -42,7 +46,15 @@ final class InPlacePageStore extends PageStore {
     }
 
     void commitPages() throws IOException {
-        if (isFreeListChanged) {
+        if (adoptedEdit != null) {
+            // The edit may have freed an appended page without writing it.
+            byte[] zeros = new byte[pageSize];
+            int firstAddedPage = transaction.getBase().getPageCount() + 1;
+            for (int page = freePages.nextSetBit(firstAddedPage); page >= 0; page = freePages.nextSetBit(page + 1)) {
+                transaction.writePage(page, zeros);
+            }
+        }
+        if (isFreeListChanged || adoptedEdit != null) {
             FreeList.writeList(transaction, firstPage, freePages);
         }
         commitHeader(transaction);

@@ -65,7 +65,7 @@ public final class KeyOrder {
         return collations[field];
     }
 
-    boolean isDescending(int field) {
+    public boolean isDescending(int field) {
         return isDescending[field];
     }
 

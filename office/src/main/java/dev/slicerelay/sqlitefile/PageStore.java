@@ -2,6 +2,7 @@ package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of a database, and its header. It knows the free pages, so it can refuse to read one or to free a page twice. An
@@ -28,7 +29,13 @@ sealed class PageStore permits InPlacePageStore, ShadowPageStore {
     final int lockBytePageNumber;
     final byte[] firstPage;
     final BitSet freePages = new BitSet();
+    /** The pages that this version or another connection has written since the last {@link OverlayEdit} began. */
+    final BitSet changedPages = new BitSet();
+
     int pageCount;
+
+    @Nullable
+    OverlayEdit adoptedEdit;
 
     private int schemaCookieIncrement;
 
@@ -118,6 +125,7 @@ sealed class PageStore permits InPlacePageStore, ShadowPageStore {
 
     /** Leaves the database header on page 1 as it is. */
     final void writePage(int pageNumber, byte[] content) throws IOException {
+        changedPages.set(pageNumber);
         if (pageNumber == 1) {
             System.arraycopy(
                     content, DATABASE_HEADER_SIZE, firstPage, DATABASE_HEADER_SIZE, pageSize - DATABASE_HEADER_SIZE);
@@ -178,8 +186,21 @@ sealed class PageStore permits InPlacePageStore, ShadowPageStore {
     /** Writes the database header, and commits. The free list must have been written. */
     final void commitHeader(PageTransaction transaction) throws IOException {
         Encoding.writeInt(firstPage, SCHEMA_COOKIE_OFFSET, getSchemaCookie() + schemaCookieIncrement);
-        Encoding.writeInt(firstPage, PAGE_COUNT_OFFSET, pageCount);
+        writePageCount(firstPage, pageCount);
+        if (adoptedEdit != null) {
+            adoptedEdit.writePages(transaction);
+        }
         transaction.writePage(1, firstPage);
         transaction.commitPages(pageCount);
+    }
+
+    static void writePageCount(byte[] firstPage, int pageCount) {
+        Encoding.writeInt(firstPage, PAGE_COUNT_OFFSET, pageCount);
+    }
+
+    static void incrementChangeCounter(byte[] firstPage) {
+        int changeCounter = Encoding.readInt(firstPage, CHANGE_COUNTER_OFFSET) + 1;
+        Encoding.writeInt(firstPage, CHANGE_COUNTER_OFFSET, changeCounter);
+        Encoding.writeInt(firstPage, VALID_FOR_OFFSET, changeCounter);
     }
 }

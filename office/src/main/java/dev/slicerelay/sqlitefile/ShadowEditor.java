@@ -1,6 +1,7 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * that the other connections have written, and frees the pages that they have added to those b-trees.
  */
 public final class ShadowEditor extends DatabaseEditor {
+    /** Other connections can extend the database by this much before they take a page of an {@link OverlayEdit}. */
+    private static final int OVERLAY_HEADROOM_BYTES = 256 * 1024;
+
     private final ShadowPageStore pages;
     private final Map<Integer, BitSet> baseTreePages = new HashMap<>();
     private @Nullable ConcurrentChanges lastChanges;
@@ -49,6 +53,12 @@ public final class ShadowEditor extends DatabaseEditor {
                 new ShadowPageStore(base, new ShadowAllocator(source, base, usage, headroomCount), file));
     }
 
+    @Override
+    public OverlayEdit openOverlay(Path directory) throws IOException {
+        int headroomCount = pages.isLocked() ? 0 : OVERLAY_HEADROOM_BYTES / pages.pageSize;
+        return new OverlayEdit(pages, pages.getBase().source, pages.releasedPages, headroomCount, directory);
+    }
+
     /** Declares that the write lock is held from now on. All further pages are written by the commit. */
     public void holdFurtherPages() {
         pages.holdFurtherPages();
@@ -76,6 +86,7 @@ public final class ShadowEditor extends DatabaseEditor {
         BitSet changedPages = (BitSet) writtenPages.clone();
         changedPages.clear(SCHEMA_ROOT_PAGE_NUMBER);
         pages.addOverflowOwners(changedPages);
+        pages.changedPages.or(changedPages);
         ConcurrentChanges changes = new ConcurrentChanges(pages, next, changedPages, baseTreePages);
         lastChanges = changes;
 

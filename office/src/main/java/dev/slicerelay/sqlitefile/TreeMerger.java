@@ -57,6 +57,7 @@ final class TreeMerger {
             int rootPageNumber,
             ChangeCursor changes,
             int uniqueFieldCount,
+            DatabaseEditor.RecordConsumer duplicates,
             @Nullable ChangeListener listener) {
         this.payloads = payloads;
         this.rootPageNumber = rootPageNumber;
@@ -64,7 +65,7 @@ final class TreeMerger {
         this.listener = listener;
         order = payloads.order;
         boolean checksPrefix = uniqueFieldCount > 0 && uniqueFieldCount < order.getFieldCount();
-        uniquenessChecker = checksPrefix ? new UniquenessChecker(order, rootPageNumber, uniqueFieldCount) : null;
+        uniquenessChecker = checksPrefix ? new UniquenessChecker(order, uniqueFieldCount, duplicates) : null;
         comparator = new CellComparator(order);
         lowerBound = new SavedKey(order);
         density = new ChangeDensity(payloads.pages);

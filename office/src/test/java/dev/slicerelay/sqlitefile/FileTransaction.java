@@ -27,6 +27,12 @@ final class FileTransaction implements PageTransaction, Closeable {
         initialPageCount = (int) (channel.size() / pageSize);
     }
 
+    /** The result differs from the base in the pages that this transaction has written. */
+    @Override
+    public PageSource getBase() {
+        return this;
+    }
+
     @Override
     public int getPageSize() {
         return pageSize;

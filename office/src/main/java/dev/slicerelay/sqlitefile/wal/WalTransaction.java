@@ -67,7 +67,7 @@ public final class WalTransaction implements PageTransaction, Closeable {
         return LOCK_BYTE_OFFSET / pageSize + 1;
     }
 
-    /** Returns the version that this transaction follows. */
+    @Override
     public CommittedVersion getBase() {
         return base;
     }

@@ -41,15 +41,19 @@ final class SqliteDialect implements Dialect {
 
     SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable Path writtenFile) throws SQLException {
         this.session = session;
-        ExactNumberFunction.registerFunction(session.getConnection());
-        DigitsFunctions.registerFunctions(session.getConnection());
-        OfficeConnectionFunction.registerFunction(session.getConnection());
+        registerFunctions(session);
         digitsColumns = new DigitsColumns(this);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
         rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding), digitsColumns);
         monitor = new SqliteWriteMonitor(this);
         transactions = new SqliteTransactions(this, rowStatements, monitor, writtenFile);
+    }
+
+    static void registerFunctions(SqlSession session) throws SQLException {
+        ExactNumberFunction.registerFunction(session.getConnection());
+        DigitsFunctions.registerFunctions(session.getConnection());
+        OfficeConnectionFunction.registerFunction(session.getConnection());
     }
 
     WriteAheadLog getLog() {

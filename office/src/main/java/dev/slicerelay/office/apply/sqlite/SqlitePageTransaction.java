@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.PageSource;
 import dev.slicerelay.sqlitefile.PageTransaction;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import dev.slicerelay.sqlitefile.wal.WalPosition;
@@ -102,6 +103,11 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
 
     WalTransaction getPages() {
         return pages;
+    }
+
+    @Override
+    public PageSource getBase() {
+        return pages.getBase();
     }
 
     @Override
