@@ -1,5 +1,6 @@
 package dev.slicerelay.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * {@link OfficeWrite#nonce}. Each new version of a receipt has a higher {@code number}. The column {@code state} is {@code applied},
  * {@code rejected} or {@code discarded}, and {@code reason} and {@code result} are text.
  *
- * <p>The {@link Column#initialValue} of {@code state} lists the writable tables. No office ever adds that column, and offices of
+ * <p>The {@link Column#initialValue} of {@code state} lists the writable tables, and ends with a hash of the names of those that only go up. No office ever adds that column, and offices of
  * release 0.3.0 reject a schema with any new field.
  */
 public final class ReceiptTable {
@@ -21,6 +22,8 @@ public final class ReceiptTable {
     public static final String STATE_COLUMN = "state";
 
     private static final Pattern ENTRY = Pattern.compile("(\\d{1,19})(?::(\\d{1,10}))?(k)?");
+
+    private static final String OTHER_NAMES_SEPARATOR = ";";
 
     private ReceiptTable() {}
 
@@ -42,7 +45,8 @@ public final class ReceiptTable {
 
     /** Returns a hash of the ids and names of all tables and columns, which identifies the names that a write uses. */
     public static long hashNames(Schema schema) {
-        long sum = 0;
+        String[] description = splitDescription(schema);
+        long sum = description.length > 1 ? Long.parseLong(description[1]) : 0;
         for (Table table : schema.tables()) {
             ByteWriter output = new ByteWriter();
             output.writeVarint(table.id());
@@ -66,12 +70,24 @@ public final class ReceiptTable {
                 .collect(Collectors.joining(","));
     }
 
-    public static List<WritableTable> listWritableTables(Schema schema) {
+    /** Returns the suffix of that value for {@code names}, which describes the writable tables that offices do not receive. */
+    public static String formatOtherNames(String names) {
+        return OTHER_NAMES_SEPARATOR + Hashing.hashBytes(names.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String[] splitDescription(Schema schema) {
         return findTable(schema).stream()
                 .flatMap(table -> table.columns().stream())
                 .filter(column -> column.name().equals(STATE_COLUMN))
-                .flatMap(column -> ENTRY.matcher(Objects.requireNonNullElse(column.initialValue(), ""))
-                        .results())
+                .map(column -> Objects.requireNonNullElse(column.initialValue(), ""))
+                .findAny()
+                .orElse("")
+                .split(OTHER_NAMES_SEPARATOR, -1);
+    }
+
+    public static List<WritableTable> listWritableTables(Schema schema) {
+        return ENTRY.matcher(splitDescription(schema)[0])
+                .results()
                 .map(entry -> new WritableTable(
                         Long.parseLong(entry.group(1)),
                         entry.group(2) == null ? null : Integer.valueOf(entry.group(2)),

@@ -40,7 +40,7 @@ public record WriteNames(long id, List<DeliveredTable> tables) {
         parameters.addAll(List.of(ReceiptTable.hashNames(schema), Hashing.hashBytes(json.getBytes(UTF_8)), json));
     }
 
-    /** Returns all stored names, the latest first. Several have one id if they differ in a table that offices do not receive. */
+    /** Returns all stored names, the latest first. */
     public static List<WriteNames> readAll(Connection connection) throws SQLException {
         return Sql.queryRows(
                 connection,

@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.ledger.proof.ProofRecorder;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
@@ -74,6 +75,7 @@ public final class Ledger {
     private final BatchWindow window;
     private final MembershipLog log;
     private final KeyLog keyLog;
+    private final ProofRecorder proofs;
     private final RecordingQueue recordingQueue;
     private final Schema schema;
     private final RowImages images;
@@ -115,7 +117,8 @@ public final class Ledger {
                 position,
                 new MembershipLog.Options(options.logRetention(), options.segmentBytes(), options.random()));
         keyLog = new KeyLog(directory.resolve("keys"), storeId, position);
-        recordingQueue = new RecordingQueue(log, slices, options.fileExecutor(), options.getWindowBytes());
+        proofs = new ProofRecorder(slices, directory, storeId, position.horizon());
+        recordingQueue = new RecordingQueue(log, proofs, slices, options.fileExecutor(), options.getWindowBytes());
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
         digests = new DigestMaintainer(slices, schema, tableIndexes, window, readLock, options, () -> hasSuccessor);
@@ -134,6 +137,7 @@ public final class Ledger {
         window = predecessor.window;
         log = predecessor.log;
         keyLog = predecessor.keyLog;
+        proofs = predecessor.proofs;
         recordingQueue = predecessor.recordingQueue;
         tableIndexes = TableIndexes.forSchema(slices, schema);
         livePlanner = new LivePlanner(schema, images, tableIndexes, options);
@@ -227,6 +231,11 @@ public final class Ledger {
     /** The owner of the store closes it. */
     public KeyLog getKeyLog() {
         return keyLog;
+    }
+
+    /** It has every published batch after {@link #awaitLog}. */
+    public ProofRecorder getProofs() {
+        return proofs;
     }
 
     /** Returns the store's present definition, which is a later one than that of {@link #getSchema} only after {@link #hasSuccessor}. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.relay;
 
+import java.util.Optional;
 import dev.slicerelay.admin.CommandHandler;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.SavedPauses;
@@ -155,8 +156,9 @@ public final class RelayNode implements AutoCloseable {
             Ledger ledger = ledgers.get();
             return ledger != null && ReceiptTable.findTable(ledger.getSchema()).isPresent();
         };
+        LedgerHistory history = new LedgerHistory(ledgers, () -> Optional.ofNullable(replica.getConfirmation()).map(Replica.Confirmation::asOfNanos));
         WriteService service =
-                new WriteService(source, new LedgerHistory(ledgers), hasReceipts, authenticator::findFirstHorizon);
+                new WriteService(source, history, hasReceipts, authenticator::findFirstHorizon);
         return new WriteStreams(authenticator::listWriteSigners, resources.addResource(service));
     }
 

@@ -40,12 +40,22 @@ final class ReferenceChecks {
     /** Omits a reference from one of {@code officeColumnIds} to the office id, whose own test is stricter. */
     List<WrittenReference> listReferences(SourceTable table, Set<Integer> officeColumnIds) {
         return getReferences(table)
-                .filter(key -> !(key.parentId() == definition.getOfficesTable().id()
-                        && key.parentColumnIds()
-                                .equals(List.of(membership.getOfficeIdColumn().id()))
-                        && officeColumnIds.containsAll(key.childColumnIds())))
+                .filter(key -> !(namesOfficeId(key) && officeColumnIds.containsAll(key.childColumnIds())))
                 .map(key -> compileReference(table, key))
                 .toList();
+    }
+
+    /** Returns the columns of {@code table} that reference the office id. */
+    List<SourceColumn> listOfficeReferences(SourceTable table) {
+        return getReferences(table)
+                .filter(this::namesOfficeId)
+                .map(key -> table.getColumn(key.childColumnIds().getFirst()))
+                .toList();
+    }
+
+    private boolean namesOfficeId(Reference key) {
+        return key.parentId() == definition.getOfficesTable().id()
+                && key.parentColumnIds().equals(List.of(membership.getOfficeIdColumn().id()));
     }
 
     private Stream<Reference> getReferences(SourceTable table) {
@@ -137,8 +147,7 @@ final class ReferenceChecks {
             insert +=
                     testParent.apply(isOwn) + " AND (" + membership.formatSelected(index, ROW_ALIAS) + ") IS NOT TRUE";
         }
-        // One statement writes a row and its record, so their xmin is equal until the row is updated or replaced.
-        String hasOtherVersion = testOwnRecord.apply("NOT own.xmin = " + alias + ".xmin");
+        String hasOtherVersion = testOwnRecord.apply("NOT " + WriteRules.formatOwnVersionTest(alias));
         String isOutsideSlice = index < 0 ? "true" : "(" + membership.formatInSlice(index, ROW_ALIAS) + ") IS NOT TRUE";
         return new WriteRules.ReferenceTests(
                 insert,

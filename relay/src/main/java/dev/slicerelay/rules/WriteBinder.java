@@ -133,7 +133,7 @@ final class WriteBinder {
     }
 
     /** Returns {@code schema} with the list of writable tables in its table of receipts. */
-    Schema describeWritableTables(Schema schema, SchemaBuilder builder, List<Rule> rules) {
+    Schema describeWritableTables(Schema schema, SchemaBuilder builder, List<Rule> rules, ExcludedColumns excluded) {
         if (receipts == null) {
             return schema;
         }
@@ -148,10 +148,14 @@ final class WriteBinder {
                                 .orElse(null),
                         hasWritableKey(bound, schema.getTable(builder.getTableIndex(bound.table)))))
                 .toList());
+        List<DeliveredTable> undelivered = listNames(excluded).stream()
+                .filter(table -> findTableIndex(schema, table.id()) < 0)
+                .toList();
+        String initialValue = description + (undelivered.isEmpty() ? "" : ReceiptTable.formatOtherNames(undelivered.toString()));
         List<Table> described = new ArrayList<>(schema.tables());
         Table table = described.get(builder.getTableIndex(receipts));
         List<Column> columns = table.columns().stream()
-                .map(column -> column.name().equals("state") ? column.withInitialValue(description) : column)
+                .map(column -> column.name().equals("state") ? column.withInitialValue(initialValue) : column)
                 .toList();
         described.set(
                 builder.getTableIndex(receipts), copyReceiptTable(table, table.namespace(), table.name(), columns));

@@ -34,6 +34,14 @@ public record WriteRules(
     public static final String OFFICE_IDENTITY_SQL =
             "(SELECT max(entry.value ->> 'identity') FROM slicerelay.control_entry entry WHERE entry.kind = 'office' AND entry.office_id = $1)";
 
+    /**
+     * Returns whether the row {@code alias} is the version that the record {@code own} of {@code slicerelay.inserted_row} describes. One statement
+     * writes both. A restore can write both in one transaction, but not in one statement.
+     */
+    public static String formatOwnVersionTest(String alias) {
+        return "(own.xmin = " + alias + ".xmin AND own.cmin = " + alias + ".cmin)";
+    }
+
     public Optional<WritableTable> findTable(long tableId) {
         return tables.stream().filter(table -> table.id == tableId).findFirst();
     }

@@ -157,6 +157,12 @@ final class WriteRulesCompiler {
         int index = WriteBinder.findTableIndex(officeSchema, table.id());
         Map<Integer, Boolean> officeColumns =
                 WriteBinder.listOfficeColumns(bound, definition.schema(), definition.rules());
+        if (index < 0 && officeColumns.isEmpty()) {
+            // Nothing else says which office such a row is from.
+            references.listOfficeReferences(table).stream()
+                    .filter(column -> !input.excluded.containsColumn(table, column.id()))
+                    .forEach(column -> officeColumns.put(column.id(), column.replicated().notNull()));
+        }
         Stream.concat(bound.updateColumnIds.stream(), bound.addColumnIds.stream())
                 .filter(columnId -> input.excluded.containsColumn(table, columnId))
                 .forEach(columnId -> refuse(

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /** The rows that one write has inserted so far. A reference to one of them needs no test at the source. */
 final class InsertedRows {
     /** Bounds the search. The source tests a reference to an earlier row. */
-    private static final int MAX_SEARCHED_ROW_COUNT = 16;
+    private static final int MAX_SEARCHED_ROW_COUNT = 256;
 
     private final Map<Long, List<Row>> rowsByTable = new HashMap<>();
 
@@ -36,10 +36,17 @@ final class InsertedRows {
     }
 
     boolean containsParent(WrittenReference reference, List<Argument> arguments) {
-        return rowsByTable.getOrDefault(reference.parentId(), List.of()).reversed().stream()
+        Map<Integer, Argument> key = new HashMap<>();
+        for (int index = 0; index < arguments.size(); index++) {
+            key.put(reference.parentColumns().get(index).id(), arguments.get(index));
+        }
+        return containsRow(reference.parentId(), key);
+    }
+
+    /** {@code key} has the values of a unique key, by column id. */
+    boolean containsRow(long tableId, Map<Integer, Argument> key) {
+        return rowsByTable.getOrDefault(tableId, List.of()).reversed().stream()
                 .limit(MAX_SEARCHED_ROW_COUNT)
-                .anyMatch(row -> IntStream.range(0, arguments.size())
-                        .allMatch(index -> row.hasValue(
-                                reference.parentColumns().get(index).id(), arguments.get(index))));
+                .anyMatch(row -> key.entrySet().stream().allMatch(value -> row.hasValue(value.getKey(), value.getValue())));
     }
 }

@@ -1,5 +1,10 @@
 package dev.slicerelay.writes;
 
+import dev.slicerelay.ledger.proof.FreedKey;
+import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.ledger.Ledger;
@@ -38,8 +43,11 @@ public final class LedgerHistory implements SliceHistory {
     /** This many questions about one old position are a backlog, for which a catch-up is cheaper than the source's tests. */
     private static final int BACKLOG_QUESTION_COUNT = 100;
 
+    /** A ledger that lags more proves nothing, because the source may have given the key to another row. */
+    private static final Duration MAX_LAG = Duration.ofSeconds(1);
+
     private final Supplier<@Nullable Ledger> ledgers;
-    private final SelectionLog selections = new SelectionLog();
+    private final BooleanSupplier isCurrent;
     private final Cache<Start, Difference> differences = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_KEY_COUNT)
             .weigher((Start _, Difference difference) -> 100 + difference.lostKeys.size())
@@ -74,8 +82,14 @@ public final class LedgerHistory implements SliceHistory {
         }
     }
 
-    /** {@code ledgers} gives the present ledger, or null while the relay has no store. */
-    public LedgerHistory(Supplier<@Nullable Ledger> ledgers) {
+    /**
+     * Creates the history of a relay.
+     *
+     * @param ledgers gives the present ledger, or null while the relay has no store
+     * @param confirmationNanos gives the {@link System#nanoTime} up to which that ledger has all of the source's commits
+     */
+    public LedgerHistory(Supplier<@Nullable Ledger> ledgers, Supplier<Optional<Long>> confirmationNanos) {
+        isCurrent = () -> confirmationNanos.get().filter(nanos -> System.nanoTime() - nanos <= MAX_LAG.toNanos()).isPresent();
         this.ledgers = ledgers;
     }
 
@@ -86,11 +100,9 @@ public final class LedgerHistory implements SliceHistory {
     }
 
     @Override
-    public void followChanges() {
+    public Queue<FreedKey> getFreedKeys() {
         Ledger ledger = ledgers.get();
-        if (ledger != null) {
-            selections.followLedger(ledger);
-        }
+        return ledger == null ? new ArrayDeque<>() : ledger.getProofs().getFreedKeys();
     }
 
     @Override
@@ -101,7 +113,7 @@ public final class LedgerHistory implements SliceHistory {
         }
         try {
             Answer answer = findAnswer(ledger, question, maySearch);
-            return ledger.hasSuccessor() ? Answer.LATER : answer;
+            return ledger.hasSuccessor() || (answer == Answer.YES && !isCurrent.getAsBoolean()) ? Answer.LATER : answer;
         } catch (RuntimeException e) {
             // Table indexes and layouts have changed under the reader.
             if (ledger.hasSuccessor()) {
@@ -141,10 +153,27 @@ public final class LedgerHistory implements SliceHistory {
         } else if (!maySearch) {
             return Answer.LATER;
         }
-        Answer selection = selections.findSelection(ledger, start.officeId, start.table, key, start.position.horizon());
+        Answer selection = findSelection(ledger, start, key);
         return selection == Answer.UNKNOWN && findMembership(ledger, start, key, true) == Answer.NO
                 ? Answer.NO
                 : selection;
+    }
+
+    private static Answer findSelection(Ledger ledger, Start start, byte[] key) {
+        try (BatchWindow.Pin pin = ledger.pinHorizon(ledger.getHead().horizon())) {
+            if (pin == null) {
+                return Answer.LATER;
+            }
+            ledger.awaitLog();
+            long tableId = ledger.getSchema().getTable(start.table).id();
+            return ledger.getProofs().getSelections()
+                    .findSelection(start.officeId, tableId, key, start.position.horizon(), () -> {
+                        RecentRow row = ledger.findRecentRow(pin, start.officeId, start.table, key);
+                        return row.isInSlice() ? ledger.getImages().readImage(row.address()) : null;
+                    })
+                    .map(wasSelected -> wasSelected ? Answer.YES : Answer.NO)
+                    .orElse(Answer.UNKNOWN);
+        }
     }
 
     private Answer findMembership(Ledger ledger, Start start, byte[] key, boolean maySearch) {

@@ -19,7 +19,7 @@ import java.util.function.Function;
 
 /**
  * Resolves the names in the writes that were made under one schema. A name denotes what it did in that schema, or else what it does
- * now. No schema has a table that only goes up, so there a name denotes what it does now, or else what it last did. Not thread-safe.
+ * now. An office's schema does not show a table that only goes up, so there a name also denotes what it last did. Not thread-safe.
  */
 final class NameScope {
     /** An office can spell one name in many ways. */
@@ -40,7 +40,6 @@ final class NameScope {
                 .filter(names -> names.id() == namesId)
                 .limit(1)
                 .flatMap(names -> names.tables().stream())
-                .filter(table -> !onlyGoesUp(table))
                 .forEach(tables::add);
         tables.addAll(rules.names());
         history.stream()
@@ -78,20 +77,11 @@ final class NameScope {
         if (cached != null) {
             return Optional.of(cached);
         }
-        List<Map.Entry<Integer, String>> columns = listColumnNames(table.id());
-        Optional<WritableColumn> column = findMatch(
-                        name,
-                        columns.stream()
-                                .filter(entry ->
-                                        table.findColumn(entry.getKey()).isPresent())
-                                .toList(),
-                        entry -> List.of(entry.getValue()))
-                .flatMap(entry -> table.findColumn(entry.getKey()));
-        if (column.isEmpty()
-                && findMatch(name, columns, entry -> List.of(entry.getValue())).isEmpty()) {
-            throw new RejectedException(
-                    Cause.NOT_PERMITTED, "table " + table.name() + " has no column " + quoteText(name));
-        }
+        Optional<WritableColumn> column = table.findColumn(
+                findMatch(name, listColumnNames(table.id()), entry -> List.of(entry.getValue()))
+                        .orElseThrow(() -> new RejectedException(
+                                Cause.NOT_PERMITTED, "table " + table.name() + " has no column " + quoteText(name)))
+                        .getKey());
         column.ifPresent(found -> columnsByName.put(List.of(table.id(), name), found));
         return column;
     }

@@ -1,5 +1,8 @@
 package dev.slicerelay.writes;
 
+import dev.slicerelay.ledger.proof.FreedKey;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import dev.slicerelay.model.Position;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +46,8 @@ public interface SliceHistory {
         return Position.NONE;
     }
 
-    /** Must run every few seconds. */
-    default void followChanges() {}
+    /** Returns the keys that batches have freed. One caller removes those that it has handled. */
+    default Queue<FreedKey> getFreedKeys() {
+ return new ArrayDeque<>();
+ }
 }

@@ -25,26 +25,44 @@ final class Submission {
 
     private final long firstHorizon;
     private final List<Position> senderPositions;
+    private final DeviceStates.Progress earlierProgress;
     private List<OfficeWrite> writes;
     private Lane lane;
     private @Nullable Decision previous;
     private boolean searchesLedger;
     private int waitCount;
     private int failureCount;
+    private int transactionFailureCount;
+    private long waitStartNanos = System.nanoTime();
 
     Submission(
             Device device,
             List<OfficeWrite> writes,
             long firstHorizon,
-            Lane lane,
+            DeviceStates.Progress progress,
             @Nullable Decision previous,
             List<Position> senderPositions) {
         this.senderPositions = senderPositions;
         this.device = device;
         this.writes = writes;
         this.firstHorizon = firstHorizon;
-        this.lane = lane;
+        lane = progress.lane();
+        earlierProgress = progress;
+        failureCount = countEarlierFailures();
         this.previous = previous;
+    }
+
+    private int countEarlierFailures() {
+        return !writes.isEmpty() && writes.getFirst().nonce() == earlierProgress.nonce() ? earlierProgress.failureCount() : 0;
+    }
+
+    DeviceStates.Progress getProgress() {
+        return new DeviceStates.Progress(lane, writes.isEmpty() ? 0 : writes.getFirst().nonce(), failureCount);
+    }
+
+    /** Returns whether no write has been decided for {@code duration}. */
+    boolean hasWaited(Duration duration) {
+        return System.nanoTime() - waitStartNanos >= duration.toNanos();
     }
 
     Lane getLane() {
@@ -77,7 +95,9 @@ final class Submission {
             previous = new Decision(batch.attempts.get(batch.decidedCount - 1).key, epoch);
             searchesLedger = false;
             waitCount = 0;
-            failureCount = 0;
+            waitStartNanos = System.nanoTime();
+            failureCount = countEarlierFailures();
+            transactionFailureCount = 0;
             lane = wasFast ? Lane.SHARED : lane;
         }
         switch (batch.obstacle) {
@@ -91,7 +111,8 @@ final class Submission {
             }
             case SLOW -> lane = Lane.SLOW;
             case FAILED -> {
-                return recordFailure();
+                leaveSharedLane();
+                return computeBackoff(failureCount++, MAX_FAILURE_BACKOFF_MILLIS);
             }
             case UNPROVEN -> {
                 // A search of the ledger can take as long as a catch-up.
@@ -105,19 +126,19 @@ final class Submission {
         return Duration.ZERO;
     }
 
-    /** Takes in an error of the write or of its whole transaction, and returns the delay before the next attempt. */
-    Duration recordFailure() {
+    /** Takes in an error of the whole transaction, and returns the delay before the next attempt. */
+    Duration recordTransactionFailure() {
         leaveSharedLane();
-        return computeBackoff(failureCount++, MAX_FAILURE_BACKOFF_MILLIS);
+        return computeBackoff(transactionFailureCount++, MAX_FAILURE_BACKOFF_MILLIS);
     }
 
     /** Returns whether the first write has just left the shared lane. */
     boolean hasBrieflyWaited() {
-        return lane == Lane.CONTENDED && failureCount == 0 && (waitCount == 1 || (waitCount == 0 && searchesLedger));
+        return lane == Lane.CONTENDED && failureCount + transactionFailureCount == 0 && (waitCount == 1 || (waitCount == 0 && searchesLedger));
     }
 
-    int getFailureCount() {
-        return failureCount;
+    int getTransactionFailureCount() {
+        return transactionFailureCount;
     }
 
     private void leaveSharedLane() {

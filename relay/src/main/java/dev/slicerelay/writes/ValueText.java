@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class ValueText {
     private static final Set<String> INTEGER_TYPES = Set.of("smallint", "integer", "bigint");
     private static final Pattern HEXADECIMAL = Pattern.compile("(\\\\x)?\\p{XDigit}*+");
+    private static final Pattern NOT_FINITE = Pattern.compile("nan|inf", Pattern.CASE_INSENSITIVE);
     private static final int MAX_INTEGER_DIGITS = 19;
 
     private ValueText() {}
+
+    /** Returns false for NULL, NaN and the infinities, which would replace any sum. */
+    static boolean isFinite(@Nullable String number) {
+        return number != null && !NOT_FINITE.matcher(number).find();
+    }
 
     static boolean isIntegerType(String typeName) {
         return INTEGER_TYPES.contains(typeName);

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes settled receipts and expired decisions, and stores the watermarks of {@link LostKeys}. Every relay does so. */
+/** Deletes settled receipts, expired decisions and the records of freed keys, and stores the watermarks of {@link LostKeys}. Every relay does so. */
 final class WriteMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(WriteMaintenance.class);
     private static final Duration PERIOD = Duration.ofMillis(500);
@@ -79,7 +79,6 @@ final class WriteMaintenance {
 
     private void runPeriod(long period) {
         try {
-            history.followChanges();
             SourceRules rules = cache.getRulesForMaintenance();
             try (Connection connection = source.getConnection()) {
                 requireCurrent(connection, rules);
@@ -88,12 +87,12 @@ final class WriteMaintenance {
                     hasExpiredRows = deleteExpiredRows(connection) == EXPIRY_ROW_COUNT;
                 }
                 LostKeys.recordWatermarks(connection, rules);
+                OwnRowRecords.deleteRecords(connection, rules.rules(), history.getFreedKeys());
             }
         } catch (SQLException | ConfigurationException e) {
             // The feed reports an unreachable source and rules that do not fit.
             LOG.debug("Cannot maintain the tables of office writes", e);
         } catch (RuntimeException e) {
-            // A change of the definition can interrupt the reading of batches.
             LOG.info("Cannot maintain the state of office writes, will retry: {}", e.toString());
         }
     }

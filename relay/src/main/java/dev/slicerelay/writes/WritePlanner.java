@@ -244,10 +244,10 @@ final class WritePlanner {
                 .forEach(value -> permissions.add(requirePermission(value.column.set(), "update", table, value)));
         for (ColumnValue value : additions.values()) {
             permissions.add(requirePermission(value.column.add(), "add", table, value));
-            if (values.containsKey(value.column.id()) || value.argument.equals(new Argument.Text(null))) {
+            if (values.containsKey(value.column.id()) || (value.argument instanceof Argument.Text(String text) && !ValueText.isFinite(text))) {
                 throw new RejectedException(
                         Cause.MALFORMED,
-                        "column " + value.column.name() + " under \"add\" needs a number, and cannot also be set");
+                        "column " + value.column.name() + " under \"add\" needs a finite number, and cannot also be set");
             }
         }
         if (permissions.isEmpty()) {
@@ -305,6 +305,10 @@ final class WritePlanner {
         Rejection notSelected = new Rejection(
                 Cause.NOT_SELECTED,
                 "table " + table.name() + " has no row with this key that is selected for this office");
+        Map<Integer, Argument> keyArguments = new HashMap<>();
+        key.forEach((columnId, value) -> keyArguments.put(columnId, value.argument));
+        // The write may finish a row that it has inserted, even if that goes to another office.
+        String selectedSql = insertedRows.containsRow(table.id(), keyArguments) ? "true" : table.selectedSql();
         List<String> cascadeTests = permissions.stream()
                 .flatMap(permission -> Stream.ofNullable(permission.cascadeSql()))
                 .distinct()
@@ -313,7 +317,7 @@ final class WritePlanner {
         if (!cascadeTests.isEmpty()) {
             // With the row locked, the next statement sees every child that the action will change.
             Step lock = addStep(notSelected);
-            String condition = formatKeyTest(lock, key) + " AND " + table.selectedSql();
+            String condition = formatKeyTest(lock, key) + " AND " + selectedSql;
             lock.setTemplate(array -> "SELECT " + array + rows + condition + " FOR UPDATE");
         }
         Step step = addStep(notSelected);
@@ -335,8 +339,8 @@ final class WritePlanner {
         }
         // Only CASE fixes the order, and no other check may see a row that is not selected.
         String condition = checks.isEmpty()
-                ? table.selectedSql()
-                : "CASE WHEN (" + keyTest + " AND " + table.selectedSql() + ") IS NOT TRUE THEN false" + checks
+                ? selectedSql
+                : "CASE WHEN (" + keyTest + " AND " + selectedSql + ") IS NOT TRUE THEN false" + checks
                         + " ELSE true END";
         String prefix = removesKey ? formatKeyRemoval(table, permissions, keyTest) : "";
         if (removesKey) {

@@ -28,6 +28,10 @@ public final class WriteService implements WriteSink, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WriteService.class);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FAST_TRANSACTION_TIME = Duration.ofMillis(150);
+
+    /** The office then sends the write again. This is below its own timeout, so that it learns the cause. */
+    private static final Duration MAX_LOCK_WAIT = Duration.ofSeconds(20);
+
     private static final int MAX_TRANSACTION_FAILURE_COUNT = 5;
     private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 16;
     private static final int BYTES_PER_WRITE = 200;
@@ -41,13 +45,7 @@ public final class WriteService implements WriteSink, AutoCloseable {
     private final Map<Lane, LaneQueue> queues = new EnumMap<>(Lane.class);
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicLong queuedBytes = new AtomicLong();
-
-    /** The last decision of each device, until the device has been told that the source may have lost it. */
-    private final Map<Device, DeviceBatch.Decision> decisions = new ConcurrentHashMap<>();
-
-    /** The devices that have left the shared lane, so that sending a write again does not bring it back there. */
-    private final Cache<Device, Lane> lanes =
-            Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
+    private final DeviceStates devices = new DeviceStates();
 
     /**
      * Starts the workers.
@@ -95,16 +93,14 @@ public final class WriteService implements WriteSink, AutoCloseable {
             return refuseWrites("the relay has too many undecided writes");
         }
         queuedBytes.addAndGet(byteCount);
-        Lane lane = Objects.requireNonNullElse(lanes.getIfPresent(device), Lane.SHARED);
         Submission submission = new Submission(
                 device,
                 List.copyOf(writes),
                 firstHorizons.applyAsLong(officeId),
-                lane,
-                decisions.get(device),
+devices.getProgress(device), devices.findDecision(device),
                 List.of(history.getHead(), settlement.position()));
         var _ = submission.result.whenComplete((_, _) -> queuedBytes.addAndGet(-byteCount));
-        getQueue(lane).addSubmission(submission);
+        getQueue(submission.getLane()).addSubmission(submission);
         return submission.result;
     }
 
@@ -167,20 +163,23 @@ public final class WriteService implements WriteSink, AutoCloseable {
     private void continueSubmission(Submission submission, DeviceBatch batch, long epoch, boolean wasFast) {
         Duration delay = submission.recordCommit(batch, epoch, wasFast);
         if (batch.obstacle == DeviceBatch.Obstacle.NEW_HISTORY) {
-            decisions.remove(submission.device);
+            devices.putDecision(submission, null);
             failSubmission(submission, "the source has been restored, and has lost earlier writes");
         } else if (submission.getWrites().isEmpty()) {
-            decisions.put(submission.device, submission.getDecision());
-            rememberLane(submission);
+            devices.putDecision(submission, submission.getDecision());
+            devices.putProgress(submission);
             submission.result.complete(null);
+        } else if (batch.obstacle == DeviceBatch.Obstacle.LOCKED && submission.hasWaited(MAX_LOCK_WAIT)) {
+            devices.putProgress(submission);
+            failSubmission(submission, "the next write keeps waiting for a lock at the source, or a trigger there reports a lock error");
         } else {
             requeueSubmission(submission, delay);
         }
     }
 
     private void repeatSubmission(Submission submission) {
-        Duration delay = submission.recordFailure();
-        if (submission.getFailureCount() > MAX_TRANSACTION_FAILURE_COUNT) {
+        Duration delay = submission.recordTransactionFailure();
+        if (submission.getTransactionFailureCount() > MAX_TRANSACTION_FAILURE_COUNT) {
             failSubmission(
                     submission, "the source's transaction for the next write fails; the relay's log has the cause");
         } else {
@@ -192,16 +191,8 @@ public final class WriteService implements WriteSink, AutoCloseable {
         submission.result.completeExceptionally(new IllegalStateException(cause));
     }
 
-    private void rememberLane(Submission submission) {
-        if (submission.getLane() == Lane.SHARED) {
-            lanes.invalidate(submission.device);
-        } else {
-            lanes.put(submission.device, submission.getLane());
-        }
-    }
-
     private void requeueSubmission(Submission submission, Duration delay) {
-        rememberLane(submission);
+        devices.putProgress(submission);
         LaneQueue queue = getQueue(submission.getLane());
         if (delay.isZero()) {
             queue.addSubmission(submission);

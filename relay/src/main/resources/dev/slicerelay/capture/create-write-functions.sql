@@ -16,6 +16,8 @@ RETURNS TABLE (write_number integer, results text[], failed_statement integer, e
 LANGUAGE plpgsql AS $$
 DECLARE
     deadline timestamptz := pg_catalog.clock_timestamp() + time_limit;
+    time_zone text := pg_catalog.current_setting('TimeZone');
+    date_style text := pg_catalog.current_setting('DateStyle');
     -- An element of a local array is found in constant time.
     all_definitions text[] := definitions;
     all_commands text[] := commands;
@@ -61,6 +63,10 @@ BEGIN
                         PERFORM slicerelay.refuse_write(0);
                     END IF;
                     results := pg_catalog.array_cat(results, produced);
+                    -- A trigger or a function may have changed how the following values are read.
+                    IF pg_catalog.current_setting('TimeZone') <> time_zone OR pg_catalog.current_setting('DateStyle') <> date_style THEN
+                        PERFORM pg_catalog.set_config('TimeZone', time_zone, false), pg_catalog.set_config('DateStyle', date_style, false);
+                    END IF;
                 END LOOP;
                 current_statement := NULL;
                 SET CONSTRAINTS ALL IMMEDIATE;

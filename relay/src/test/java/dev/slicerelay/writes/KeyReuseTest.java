@@ -59,14 +59,14 @@ class KeyReuseTest {
     }
 
     @Test
-    void reusedKeyCountsAsTheSameRow() {
-        // The ledger's answer for a delete and an insert in one batch.
+    void keyThatWasJustReusedCountsAsTheSameRow() {
+        // The answer of a ledger that has yet to read the delete.
         fixture.history = (_, _) -> Answer.YES;
         source.execute("DELETE FROM customer WHERE id = 2; INSERT INTO customer VALUES (2, 2, 'foreign')");
         String receipt = fixture.decideWrite("1", formatInsert("invoice", "'customer_id': 2, 'branch_id': 1"));
 
         KnownIssue.expectFailure(
-                "A reused key can count as the same row",
+                "A key that was just reused counts as the same row",
                 "to start with",
                 () -> assertThat(receipt).startsWith("rejected"));
     }
@@ -88,6 +88,29 @@ class KeyReuseTest {
         // The row is now in the slice.
         assertThat(fixture.decideWrite("1", formatInsert("visit", "'address_id': 2")))
                 .startsWith("applied");
+    }
+
+    @Test
+    void restoreInOneTransactionDoesNotMakeAForeignRowTheInsertedVersion() {
+        insertAddress(1);
+        source.execute("DELETE FROM address; INSERT INTO address VALUES (1, 'foreign')");
+        source.execute("DO $$ BEGIN UPDATE address SET id = id; UPDATE slicerelay.inserted_row SET row_key = row_key; END $$");
+
+        assertThat(fixture.decideWrite("1", formatInsert("visit", "'address_id': 1"))).startsWith("rejected unproven_reference");
+    }
+
+    @Test
+    void reusedKeyOfAnOwnRowStaysOwnInATableThatOnlyGoesUp() throws SQLException {
+        source.execute("CREATE TABLE shift (id integer PRIMARY KEY); CREATE TABLE entry (shift_id integer REFERENCES shift)");
+        fixture.installRules(RULES + "  - {table: shift, insert: true}\n  - {table: entry, insert: true}");
+        assertThat(fixture.decideWrite("1", formatInsert("shift", "'id': 1"))).startsWith("applied");
+        source.execute("DELETE FROM shift; INSERT INTO shift VALUES (1)");
+        String receipt = fixture.decideWrite("1", formatInsert("entry", "'shift_id': 1"));
+
+        KnownIssue.expectFailure(
+                "A reused key stays an office's own if no relay sees the delete",
+                "to start with",
+                () -> assertThat(receipt).startsWith("rejected"));
     }
 
     @Test

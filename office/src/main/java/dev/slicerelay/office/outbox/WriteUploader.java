@@ -54,6 +54,8 @@ final class WriteUploader implements AutoCloseable {
     /** The consecutive failures, about 30 s of retries, after which the office logs a warning. */
     private static final int ROUTINE_FAILURE_COUNT = 11;
 
+    private static final long PERSISTENT_FAILURE_MILLIS = 30_000;
+
     /** A large backlog is counted less often, so that counting takes a few percent of a core. */
     private static final long COUNTED_WRITES_PER_MILLI = 50;
 
@@ -87,6 +89,7 @@ final class WriteUploader implements AutoCloseable {
     private long nextCountMillis = Long.MIN_VALUE;
     private String error = "";
     private int failureCount;
+    private long firstFailureMillis;
     private int receiptTimeoutCount;
 
     private record OpenBatch(long index, List<Long> nonces, long weight, long sentMillis) {}
@@ -116,7 +119,7 @@ final class WriteUploader implements AutoCloseable {
         return pendingCount;
     }
 
-    /** Returns why the last {@link #ROUTINE_FAILURE_COUNT} or more streams have failed, or the empty string. */
+    /** Returns why all streams of the last {@link #PERSISTENT_FAILURE_MILLIS} or more have failed, or the empty string. */
     String getPersistentError() {
         return persistentError;
     }
@@ -256,7 +259,8 @@ final class WriteUploader implements AutoCloseable {
             LOG.info("Sending the office's writes again: {}", cause);
         }
         error = cause;
-        persistentError = failureCount >= ROUTINE_FAILURE_COUNT ? cause : "";
+        firstFailureMillis = failureCount == 1 ? nowMillis : firstFailureMillis;
+        persistentError = nowMillis - firstFailureMillis >= PERSISTENT_FAILURE_MILLIS ? cause : "";
         resumeMillis = nowMillis + Backoff.computeDelay(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS, failureCount);
         restartStream();
     }

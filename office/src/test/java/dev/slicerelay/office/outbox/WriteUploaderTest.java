@@ -102,6 +102,16 @@ class WriteUploaderTest {
     }
 
     @Test
+    void reportsARelayThatNeverAnswers() {
+        addWrite(1, 10);
+        while (uploader.getPersistentError().isEmpty() && nowMillis < 70_000) {
+            pollAfter(100);
+        }
+
+        assertThat(uploader.getPersistentError()).contains("has not answered");
+    }
+
+    @Test
     void recoversFromAFailingDatabase() {
         addWrite(1, 10);
         isDatabaseFailing = true;

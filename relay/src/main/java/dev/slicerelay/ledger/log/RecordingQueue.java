@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger.log;
 
+import dev.slicerelay.ledger.proof.ProofRecorder;
+import java.util.List;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
@@ -22,6 +24,7 @@ public final class RecordingQueue {
     private static final int MIN_BATCH_COUNT = 16;
 
     private final MembershipLog log;
+    private final ProofRecorder proofs;
     private final Slices slices;
     private final Executor executor;
     private final long maxByteCount;
@@ -35,8 +38,9 @@ public final class RecordingQueue {
 
     private boolean isSkipping;
 
-    public RecordingQueue(MembershipLog log, Slices slices, Executor executor, long maxByteCount) {
+    public RecordingQueue(MembershipLog log, ProofRecorder proofs, Slices slices, Executor executor, long maxByteCount) {
         this.log = log;
+        this.proofs = proofs;
         this.slices = slices;
         this.executor = executor;
         this.maxByteCount = maxByteCount;
@@ -60,8 +64,9 @@ public final class RecordingQueue {
                     try {
                         if (position.horizon() > restartHorizon) {
                             MembershipRecorder.recordBatch(log, slices, position, changes);
+ proofs.recordBatch(position.horizon(), changes);
                         } else {
-                            log.restartAt(position);
+                            restartAt(position);
                         }
                     } finally {
                         byteCount.addAndGet(-batchBytes);
@@ -77,8 +82,13 @@ public final class RecordingQueue {
         }
         isSkipping = true;
         restartHorizon = position.horizon();
-        lastTask = lastTask.thenRunAsync(() -> log.restartAt(position), executor);
+        lastTask = lastTask.thenRunAsync(() -> restartAt(position), executor);
     }
+
+    private void restartAt(Position position) {
+ log.restartAt(position);
+ proofs.restartAt(position.horizon());
+ }
 
     /** Waits until the log has the entries of every added batch. Any thread may call it. */
     public void awaitBatches() {
@@ -87,9 +97,9 @@ public final class RecordingQueue {
 
     /** See {@link MembershipLog#prepareFlush}. Later batches are recorded while the file is written. */
     public CompletableFuture<Void> flushLog(long checkpointHorizon) {
-        CompletableFuture<Runnable> sealed =
-                lastTask.thenApplyAsync(_ -> log.prepareFlush(checkpointHorizon), executor);
+        CompletableFuture<List<Runnable>> sealed =
+                lastTask.thenApplyAsync(_ -> List.of(log.prepareFlush(checkpointHorizon), proofs.prepareFlush()), executor);
         lastTask = sealed.thenRun(() -> {});
-        return sealed.thenAcceptAsync(Runnable::run, executor);
+        return sealed.thenAcceptAsync(tasks -> tasks.forEach(Runnable::run), executor);
     }
 }

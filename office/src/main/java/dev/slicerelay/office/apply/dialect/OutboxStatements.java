@@ -71,9 +71,9 @@ public interface OutboxStatements {
 
     String formatLiteral(String text);
 
-    /** Returns {@code name} as the database stores it. */
-    default TableName truncateName(TableName name) throws SQLException {
-        return name;
+    /** Returns {@code name}, shortened as far as the database requires, with {@code suffix}, which is ASCII. */
+    default TableName appendSuffix(TableName name, String suffix) throws SQLException {
+        return new TableName(name.namespace(), name.name() + suffix);
     }
 
     /** Returns the {@code FROM} item {@code m}, with a {@code key} for each member of the object {@code section} in the operation {@code o}. */

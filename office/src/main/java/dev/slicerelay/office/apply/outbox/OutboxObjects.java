@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.outbox;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.ReceiptTable.WritableTable;
@@ -53,14 +55,16 @@ public final class OutboxObjects {
             return;
         }
         List<TableName> views = statements.listViews();
+        Map<Long, TableName> previousNames = assignViewNames(previous);
+        Map<Long, TableName> nextNames = assignViewNames(next);
         for (Table table : previous.tables()) {
             Table nextTable = findTable(next, table.id()).orElse(null);
-            TableName view = getViewName(table);
-            if (views.contains(view)
-                    && (nextTable == null || statements.resolvesViewsInDdl() || !hasSameView(table, nextTable))) {
+            TableName view = previousNames.get(table.id());
+            if (view != null && views.contains(view)
+                    && (nextTable == null || statements.resolvesViewsInDdl() || !hasSameView(table, nextTable) || !view.equals(nextNames.get(table.id())))) {
                 statements.detachView(
                         view,
-                        nextTable == null ? view : getViewName(nextTable),
+                        nextNames.getOrDefault(table.id(), view),
                         nextTable == null ? Map.of() : listRenamedColumns(table, nextTable));
             }
         }
@@ -115,12 +119,13 @@ public final class OutboxObjects {
         List<Map.Entry<Long, Schema>> earlierSchemas = session.queryList(
                 "SELECT names_id, definition FROM slicerelay_outbox_schema WHERE NOT is_current",
                 result -> Map.entry(result.getLong(1), SchemaCodec.decodeSchema(result.getBytes(2))));
+        Map<Long, TableName> viewNames = assignViewNames(next);
         for (WritableTable writable : ReceiptTable.listWritableTables(next)) {
             Table table = findTable(next, writable.tableId()).orElse(null);
-            if (table == null) {
+            TableName view = viewNames.get(writable.tableId());
+            if (table == null || view == null) {
                 continue;
             }
-            TableName view = getViewName(table);
             if (!ownViews.remove(view) && dialect.getSchemaStatements().hasRelation(view)) {
                 LOG.warn("Cannot create the view {}, because another object has that name", view);
                 continue;
@@ -140,13 +145,26 @@ public final class OutboxObjects {
         }
     }
 
-    /** Returns the name of the view that reads {@code table}. */
-    private TableName getViewName(Table table) throws SQLException {
-        if (ReceiptTable.isReceiptTable(table)) {
-            return statements.getStateName(RECEIPT_VIEW);
+    /** Returns the name of each view by the id of the table that it reads. No name is that of a table of {@code schema}. */
+    private Map<Long, TableName> assignViewNames(Schema schema) throws SQLException {
+        Map<Long, TableName> names = new HashMap<>();
+        Set<String> takenNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (Table table : schema.tables()) {
+            takenNames.add(dialect.getTableName(table).toSql());
+            if (ReceiptTable.isReceiptTable(table)) {
+                names.put(table.id(), statements.getStateName(RECEIPT_VIEW));
+            }
         }
-        TableName name = dialect.getTableName(table);
-        return statements.truncateName(new TableName(name.namespace(), name.name() + "_merged"));
+        for (WritableTable writable : ReceiptTable.listWritableTables(schema)) {
+            Table table = findTable(schema, writable.tableId()).orElse(null);
+            for (int number = 1; table != null && !names.containsKey(table.id()); number++) {
+                TableName view = statements.appendSuffix(dialect.getTableName(table), number == 1 ? "_merged" : "_merged_" + number);
+                if (takenNames.add(view.toSql())) {
+                    names.put(table.id(), view);
+                }
+            }
+        }
+        return names;
     }
 
     private static boolean hasSameView(Table table, Table nextTable) {

@@ -118,11 +118,11 @@ final class PostgresOutboxStatements implements OutboxStatements {
     }
 
     @Override
-    public TableName truncateName(TableName name) throws SQLException {
+    public TableName appendSuffix(TableName name, String suffix) throws SQLException {
         return session.queryList(
                         "SELECT ?::text::name",
-                        result -> new TableName(name.namespace(), result.getString(1)),
-                        name.name())
+                        result -> new TableName(name.namespace(), result.getString(1).substring(suffix.length()) + suffix),
+                        suffix + name.name())
                 .getFirst();
     }
 

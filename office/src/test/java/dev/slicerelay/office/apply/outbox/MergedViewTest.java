@@ -266,6 +266,29 @@ class MergedViewTest extends OutboxTestBase {
     }
 
     @Test
+    void leavesItsNameToAReplicatedTable() throws SQLException {
+        schema = createSchema("report: id integer");
+        deliverChanges("+report|1");
+
+        schema = createSchema("report: id integer", "report_merged: id integer");
+        deliverChanges("+report_merged|7");
+        assertThat(office.queryRows("SELECT * FROM report_merged")).containsExactly("7");
+        assertThat(office.queryRows("SELECT * FROM report_merged_2")).containsExactly("1");
+        assertThat(office.queryRows("SELECT * FROM report_merged_merged")).containsExactly("7");
+    }
+
+    @Test
+    void keepsItsSuffixAfterALongName() throws SQLException {
+        String prefix = "t".repeat(62);
+        schema = createSchema(prefix + "a: id integer", prefix + "b: id integer");
+        deliverChanges("+" + prefix + "a|1", "+" + prefix + "b|2");
+
+        boolean isShortened = engine != Engine.SQLITE;
+        assertThat(office.queryRows("SELECT * FROM " + (isShortened ? "t".repeat(56) : prefix + "a") + "_merged")).containsExactly("1");
+        assertThat(office.queryRows("SELECT * FROM " + (isShortened ? "t".repeat(54) + "_merged_2" : prefix + "b_merged"))).containsExactly("2");
+    }
+
+    @Test
     void leavesALocalObjectWithTheViewsName() throws SQLException {
         office.executeSql("CREATE VIEW customer_merged AS SELECT 7 AS mine");
         deliverChanges();
