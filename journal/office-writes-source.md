@@ -75,6 +75,18 @@ log, the receipt with its journal record, and `inserted_row` add three rows and 
 
 ## A key that is reused within one batch
 
-The ledger sees a delete and an insert of one key in one batch as an update, so an earlier position can prove a reference to another branch's new row.
+The ledger saw a delete and an insert of one key in one batch as an update, so an earlier position could prove a reference to another branch's new row.
 [Rejecting every such pull](reject-foreign-pulls.patch) closes most of that, but also rejects an honest offline order whose customer has been reassigned, if the order stays in
-the slice by its own office column. That case is far more common, so the patch was left out. An exact fix needs the batch to record its deletes.
+the slice by its own office column. That case is far more common, so the patch was left out. A batch now records such a key, and the row counts as created in it.
+
+The relay's own lag remains: a proof from the store skips the source's test, and the store lacks the last commits. Three ways to close that were
+considered, and none was built. A test of the parent's `xmin` in each statement sends every write for a busy parent to the slow path. Waiting for
+the relay before each commit holds locks for a poll interval. A trigger that records deletes costs every writer. A proof now needs a relay that
+was current within the last second, which bounds the window.
+
+## Selections across restarts
+
+`SelectionLog` first kept one period for each row in memory, and a thread read the batches twice a second. It started again at each restart and
+migration, and a customer who had moved twice had no proof. In a fault run, 293 of about 4,000 valid sales were rejected as unproven. The ledger now
+records every start and end beside the membership log, and saves them with each checkpoint. A table at the source would also serve a wiped relay,
+but each relay would write a row there for every customer that moves.

@@ -35,13 +35,14 @@ class PastReferenceTest {
         relay = cluster.startRelay();
         office = cluster.startOffice("1", DatabaseKind.SQLITE);
         local = office.getDatabase();
+        cluster.startOffice("2", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
     }
 
-    /** Commits {@code sql}, and waits until the relay has it. */
+    /** Commits {@code sql}, and waits until the running offices have it. */
     private void changeSource(String sql) {
         source.execute(sql);
-        cluster.runCommand("wait").requireSuccess();
+        fixture.awaitExactSlices();
     }
 
     @Test
@@ -67,16 +68,34 @@ class PastReferenceTest {
     }
 
     @Test
+    void keyThatOneTransactionReusesNamesAnotherRow() {
+        office.stop();
+        insertWrite(local, "selection", formatSale(1, "selection"));
+        insertWrite(local, "slice", "[{'insert': 'customer', 'values': {'id': 6, 'referred_by': 1}}]");
+        insertWrite(local, "moved-key", "[{'insert': 'customer', 'values': {'id': 7, 'referred_by': 2}}]");
+        changeSource("""
+                BEGIN;
+                DELETE FROM customer WHERE id = 1;
+                UPDATE customer SET id = 20 WHERE id = 2;
+                INSERT INTO customer VALUES (1, 2, 'foreign'), (2, 2, 'foreign');
+                COMMIT""");
+        office.start();
+
+        assertThat(awaitOutcomes(local))
+                .containsExactly("selection unproven_reference", "slice unproven_reference", "moved-key unproven_reference");
+        fixture.awaitExactSlices();
+        assertThat(local.queryLong("SELECT count(*) FROM customer WHERE phone = 'foreign'")).isZero();
+    }
+
+    @Test
     void ownRowEndsWithItsDelete() {
         insertWrite(local, "customers", "[{'insert': 'customer', 'values': {'id': 6}}, {'insert': 'customer', 'values': {'id': 7}}]");
         assertThat(awaitOutcomes(local)).containsExactly("customers applied");
-        changeSource("DELETE FROM customer WHERE id = 6; UPDATE customer SET branch_id = 2 WHERE id = 7");
-        changeSource("INSERT INTO customer VALUES (6, 2)");
+        changeSource("BEGIN; DELETE FROM customer WHERE id = 6; INSERT INTO customer VALUES (6, 2); UPDATE customer SET branch_id = 2 WHERE id = 7; COMMIT");
         Polling.waitUntil(
                 "the relay has deleted the record of the freed key",
                 ClusterFixture.TIMEOUT,
                 () -> source.queryLong("SELECT count(*) FROM slicerelay.inserted_row") == 1);
-        fixture.awaitExactSlices();
 
         insertWrite(local, "reused", formatSale(6, "reused"));
         insertWrite(local, "reassigned", formatSale(7, "reassigned"));

@@ -49,7 +49,7 @@ class WriteCommandsTest {
     }
 
     @Test
-    void restartedRelayProvesSlicesFromItsLogButNoSelection() {
+    void restartedRelayProvesSlicesAndSelectionsFromItsLogs() {
         fixture.installRules(RULES);
         RelayProcess relay = cluster.startRelay();
         OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -73,10 +73,11 @@ class WriteCommandsTest {
         assertThat(awaitOutcomes(till))
                 .containsExactly(
                         "delivery applied",
-                        "sale unproven_reference",
+                        "sale applied",
                         "foreign forbidden_reference",
                         "reused-key unproven_reference");
-        cluster.runHelperCommand("writes", "retry", "sale").requireSuccess();
+        cluster.runHelperCommand("writes", "retry", "reused-key").requireSuccess();
+        assertThat(source.queryLong("SELECT count(*) FROM delivery WHERE customer_id = 6")).isOne();
         assertThat(source.queryRows("SELECT customer_id FROM sale")).containsExactly("5");
     }
 
