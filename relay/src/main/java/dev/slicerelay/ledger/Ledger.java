@@ -1,6 +1,5 @@
 package dev.slicerelay.ledger;
 
-import dev.slicerelay.ledger.proof.ProofRecorder;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
@@ -20,6 +19,7 @@ import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.plan.RecentChanges;
 import dev.slicerelay.ledger.plan.SharedRowStore;
+import dev.slicerelay.ledger.proof.ProofRecorder;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.DifferenceSink;

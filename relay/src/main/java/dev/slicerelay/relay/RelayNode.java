@@ -1,6 +1,5 @@
 package dev.slicerelay.relay;
 
-import java.util.Optional;
 import dev.slicerelay.admin.CommandHandler;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.SavedPauses;
@@ -34,6 +33,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -156,9 +156,9 @@ public final class RelayNode implements AutoCloseable {
             Ledger ledger = ledgers.get();
             return ledger != null && ReceiptTable.findTable(ledger.getSchema()).isPresent();
         };
-        LedgerHistory history = new LedgerHistory(ledgers, () -> Optional.ofNullable(replica.getConfirmation()).map(Replica.Confirmation::asOfNanos));
-        WriteService service =
-                new WriteService(source, history, hasReceipts, authenticator::findFirstHorizon);
+        LedgerHistory history = new LedgerHistory(
+                ledgers, () -> Optional.ofNullable(replica.getConfirmation()).map(Replica.Confirmation::asOfNanos));
+        WriteService service = new WriteService(source, history, hasReceipts, authenticator::findFirstHorizon);
         return new WriteStreams(authenticator::listWriteSigners, resources.addResource(service));
     }
 

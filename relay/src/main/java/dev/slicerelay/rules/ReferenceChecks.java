@@ -55,7 +55,8 @@ final class ReferenceChecks {
 
     private boolean namesOfficeId(Reference key) {
         return key.parentId() == definition.getOfficesTable().id()
-                && key.parentColumnIds().equals(List.of(membership.getOfficeIdColumn().id()));
+                && key.parentColumnIds()
+                        .equals(List.of(membership.getOfficeIdColumn().id()));
     }
 
     private Stream<Reference> getReferences(SourceTable table) {

@@ -199,7 +199,8 @@ public final class RulesCompiler {
                         ? null
                         : guard.checkRegionColumn(resolver.resolveColumn(file.getOfficesTable(), region)));
         Schema schema = builder.buildSchema(offices, officeId.column(), wheres);
-        Definition definition = createDefinition(writes.describeWritableTables(schema, builder, rules, excluded), offices, rules);
+        Definition definition =
+                createDefinition(writes.describeWritableTables(schema, builder, rules, excluded), offices, rules);
         if (!resolver.followsBindings() && file.hasWrites()) {
             var _ = compileWriteRules(definition);
             refusals.requireNone();

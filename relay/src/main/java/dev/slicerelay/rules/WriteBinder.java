@@ -151,7 +151,8 @@ final class WriteBinder {
         List<DeliveredTable> undelivered = listNames(excluded).stream()
                 .filter(table -> findTableIndex(schema, table.id()) < 0)
                 .toList();
-        String initialValue = description + (undelivered.isEmpty() ? "" : ReceiptTable.formatOtherNames(undelivered.toString()));
+        String initialValue =
+                description + (undelivered.isEmpty() ? "" : ReceiptTable.formatOtherNames(undelivered.toString()));
         List<Table> described = new ArrayList<>(schema.tables());
         Table table = described.get(builder.getTableIndex(receipts));
         List<Column> columns = table.columns().stream()

@@ -161,7 +161,8 @@ final class WriteRulesCompiler {
             // Nothing else says which office such a row is from.
             references.listOfficeReferences(table).stream()
                     .filter(column -> !input.excluded.containsColumn(table, column.id()))
-                    .forEach(column -> officeColumns.put(column.id(), column.replicated().notNull()));
+                    .forEach(column ->
+                            officeColumns.put(column.id(), column.replicated().notNull()));
         }
         Stream.concat(bound.updateColumnIds.stream(), bound.addColumnIds.stream())
                 .filter(columnId -> input.excluded.containsColumn(table, columnId))

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** The rows that one write has inserted so far. A reference to one of them needs no test at the source. */
 final class InsertedRows {
@@ -47,6 +46,7 @@ final class InsertedRows {
     boolean containsRow(long tableId, Map<Integer, Argument> key) {
         return rowsByTable.getOrDefault(tableId, List.of()).reversed().stream()
                 .limit(MAX_SEARCHED_ROW_COUNT)
-                .anyMatch(row -> key.entrySet().stream().allMatch(value -> row.hasValue(value.getKey(), value.getValue())));
+                .anyMatch(row ->
+                        key.entrySet().stream().allMatch(value -> row.hasValue(value.getKey(), value.getValue())));
     }
 }

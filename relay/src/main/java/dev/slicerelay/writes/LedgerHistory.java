@@ -1,14 +1,10 @@
 package dev.slicerelay.writes;
 
-import dev.slicerelay.ledger.proof.FreedKey;
-import java.util.function.BooleanSupplier;
-import java.util.Optional;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.RecentRow;
+import dev.slicerelay.ledger.proof.FreedKey;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.SliceView;
@@ -22,9 +18,13 @@ import dev.slicerelay.rules.SelectionAnalysis;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +89,10 @@ public final class LedgerHistory implements SliceHistory {
      * @param confirmationNanos gives the {@link System#nanoTime} up to which that ledger has all of the source's commits
      */
     public LedgerHistory(Supplier<@Nullable Ledger> ledgers, Supplier<Optional<Long>> confirmationNanos) {
-        isCurrent = () -> confirmationNanos.get().filter(nanos -> System.nanoTime() - nanos <= MAX_LAG.toNanos()).isPresent();
+        isCurrent = () -> confirmationNanos
+                .get()
+                .filter(nanos -> System.nanoTime() - nanos <= MAX_LAG.toNanos())
+                .isPresent();
         this.ledgers = ledgers;
     }
 
@@ -166,7 +169,8 @@ public final class LedgerHistory implements SliceHistory {
             }
             ledger.awaitLog();
             long tableId = ledger.getSchema().getTable(start.table).id();
-            return ledger.getProofs().getSelections()
+            return ledger.getProofs()
+                    .getSelections()
                     .findSelection(start.officeId, tableId, key, start.position.horizon(), () -> {
                         RecentRow row = ledger.findRecentRow(pin, start.officeId, start.table, key);
                         return row.isInSlice() ? ledger.getImages().readImage(row.address()) : null;

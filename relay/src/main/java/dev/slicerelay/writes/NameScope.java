@@ -77,8 +77,8 @@ final class NameScope {
         if (cached != null) {
             return Optional.of(cached);
         }
-        Optional<WritableColumn> column = table.findColumn(
-                findMatch(name, listColumnNames(table.id()), entry -> List.of(entry.getValue()))
+        Optional<WritableColumn> column =
+                table.findColumn(findMatch(name, listColumnNames(table.id()), entry -> List.of(entry.getValue()))
                         .orElseThrow(() -> new RejectedException(
                                 Cause.NOT_PERMITTED, "table " + table.name() + " has no column " + quoteText(name)))
                         .getKey());

@@ -45,18 +45,24 @@ final class OwnRowRecords {
                 .flatMap(columnId -> table.findColumn(columnId).stream())
                 .toList();
         // An office may have inserted the key again since.
-        String sql = "SELECT set_config('lock_timeout', '20ms', true); DELETE FROM slicerelay.inserted_row own USING (SELECT "
-                + joinColumns(columns, ", ", column -> "%1$s::" + column.type().name().replace("%", "%%") + " AS %1$s")
-                + " FROM ROWS FROM (" + joinColumns(columns, ", ", _ -> "unnest(?::text[])") + ") freed("
-                + joinColumns(columns, ", ", _ -> "%s") + ")) " + ROW_ALIAS + " WHERE own.table_id = " + table.id()
-                + " AND own.row_key = " + table.keyTextSql() + " COLLATE \"C\" AND NOT EXISTS (SELECT FROM "
-                + table.sqlName() + " present WHERE "
-                + joinColumns(
-                        columns,
-                        " AND ",
-                        column -> "present.%1$s" + column.type().comparisonCast().replace("%", "%%") + " "
-                                + column.type().equality() + " " + ROW_ALIAS + ".%1$s")
-                + " AND " + WriteRules.formatOwnVersionTest("present") + " OFFSET 0)";
+        String sql =
+                "SELECT set_config('lock_timeout', '20ms', true); DELETE FROM slicerelay.inserted_row own USING (SELECT "
+                        + joinColumns(
+                                columns,
+                                ", ",
+                                column -> "%1$s::" + column.type().name().replace("%", "%%") + " AS %1$s")
+                        + " FROM ROWS FROM (" + joinColumns(columns, ", ", _ -> "unnest(?::text[])") + ") freed("
+                        + joinColumns(columns, ", ", _ -> "%s") + ")) " + ROW_ALIAS + " WHERE own.table_id = "
+                        + table.id()
+                        + " AND own.row_key = " + table.keyTextSql() + " COLLATE \"C\" AND NOT EXISTS (SELECT FROM "
+                        + table.sqlName() + " present WHERE "
+                        + joinColumns(
+                                columns,
+                                " AND ",
+                                column -> "present.%1$s"
+                                        + column.type().comparisonCast().replace("%", "%%") + " "
+                                        + column.type().equality() + " " + ROW_ALIAS + ".%1$s")
+                        + " AND " + WriteRules.formatOwnVersionTest("present") + " OFFSET 0)";
         try {
             Sql.executeUpdate(
                     connection,

@@ -1,12 +1,12 @@
 package dev.slicerelay.writes;
 
 import dev.slicerelay.ledger.proof.FreedKey;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import dev.slicerelay.model.Position;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /** What a relay knows of the rows that offices have held. Thread-safe. */
 public interface SliceHistory {
@@ -48,6 +48,6 @@ public interface SliceHistory {
 
     /** Returns the keys that batches have freed. One caller removes those that it has handled. */
     default Queue<FreedKey> getFreedKeys() {
- return new ArrayDeque<>();
- }
+        return new ArrayDeque<>();
+    }
 }

@@ -53,11 +53,14 @@ final class Submission {
     }
 
     private int countEarlierFailures() {
-        return !writes.isEmpty() && writes.getFirst().nonce() == earlierProgress.nonce() ? earlierProgress.failureCount() : 0;
+        return !writes.isEmpty() && writes.getFirst().nonce() == earlierProgress.nonce()
+                ? earlierProgress.failureCount()
+                : 0;
     }
 
     DeviceStates.Progress getProgress() {
-        return new DeviceStates.Progress(lane, writes.isEmpty() ? 0 : writes.getFirst().nonce(), failureCount);
+        return new DeviceStates.Progress(
+                lane, writes.isEmpty() ? 0 : writes.getFirst().nonce(), failureCount);
     }
 
     /** Returns whether no write has been decided for {@code duration}. */
@@ -134,7 +137,9 @@ final class Submission {
 
     /** Returns whether the first write has just left the shared lane. */
     boolean hasBrieflyWaited() {
-        return lane == Lane.CONTENDED && failureCount + transactionFailureCount == 0 && (waitCount == 1 || (waitCount == 0 && searchesLedger));
+        return lane == Lane.CONTENDED
+                && failureCount + transactionFailureCount == 0
+                && (waitCount == 1 || (waitCount == 0 && searchesLedger));
     }
 
     int getTransactionFailureCount() {

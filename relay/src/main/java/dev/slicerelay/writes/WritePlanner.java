@@ -244,10 +244,12 @@ final class WritePlanner {
                 .forEach(value -> permissions.add(requirePermission(value.column.set(), "update", table, value)));
         for (ColumnValue value : additions.values()) {
             permissions.add(requirePermission(value.column.add(), "add", table, value));
-            if (values.containsKey(value.column.id()) || (value.argument instanceof Argument.Text(String text) && !ValueText.isFinite(text))) {
+            if (values.containsKey(value.column.id())
+                    || (value.argument instanceof Argument.Text(String text) && !ValueText.isFinite(text))) {
                 throw new RejectedException(
                         Cause.MALFORMED,
-                        "column " + value.column.name() + " under \"add\" needs a finite number, and cannot also be set");
+                        "column " + value.column.name()
+                                + " under \"add\" needs a finite number, and cannot also be set");
             }
         }
         if (permissions.isEmpty()) {

@@ -1,7 +1,5 @@
 package dev.slicerelay.writes;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.delivery.WriteSink;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Settlement;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -97,7 +94,8 @@ public final class WriteService implements WriteSink, AutoCloseable {
                 device,
                 List.copyOf(writes),
                 firstHorizons.applyAsLong(officeId),
-devices.getProgress(device), devices.findDecision(device),
+                devices.getProgress(device),
+                devices.findDecision(device),
                 List.of(history.getHead(), settlement.position()));
         var _ = submission.result.whenComplete((_, _) -> queuedBytes.addAndGet(-byteCount));
         getQueue(submission.getLane()).addSubmission(submission);
@@ -171,7 +169,9 @@ devices.getProgress(device), devices.findDecision(device),
             submission.result.complete(null);
         } else if (batch.obstacle == DeviceBatch.Obstacle.LOCKED && submission.hasWaited(MAX_LOCK_WAIT)) {
             devices.putProgress(submission);
-            failSubmission(submission, "the next write keeps waiting for a lock at the source, or a trigger there reports a lock error");
+            failSubmission(
+                    submission,
+                    "the next write keeps waiting for a lock at the source, or a trigger there reports a lock error");
         } else {
             requeueSubmission(submission, delay);
         }

@@ -279,13 +279,16 @@ class ExactlyOnceTest {
     @Test
     void pendingValueDoesNotFollowItsNameToAnotherColumn() throws SQLException {
         fixture.install(SHOP_SCHEMA, SHOP_RULES);
-        OfficeWrite order = fixture.createWrite("[{'insert': 'sales_order', 'values': {'customer_id': 1, 'note': 'gift'}}]");
+        OfficeWrite order =
+                fixture.createWrite("[{'insert': 'sales_order', 'values': {'customer_id': 1, 'note': 'gift'}}]");
         OfficeWrite event = fixture.createWrite(formatEvent("before"));
         source.execute("ALTER TABLE till_event RENAME kind TO type; ALTER TABLE till_event ADD kind text");
         fixture.installRules(SHOP_RULES);
 
-        assertThat(fixture.decideWrites("1", event, fixture.createWrite(formatEvent("after")))).allMatch(receipt -> receipt.startsWith("applied"));
-        assertThat(source.queryRows("SELECT ROW(type, kind)::text FROM till_event ORDER BY id")).containsExactly("(before,)", "(,after)");
+        assertThat(fixture.decideWrites("1", event, fixture.createWrite(formatEvent("after"))))
+                .allMatch(receipt -> receipt.startsWith("applied"));
+        assertThat(source.queryRows("SELECT ROW(type, kind)::text FROM till_event ORDER BY id"))
+                .containsExactly("(before,)", "(,after)");
 
         source.execute("ALTER TABLE sales_order DROP note");
         fixture.installRules(SHOP_RULES.replace("note, ", ""));

@@ -94,14 +94,17 @@ class KeyReuseTest {
     void restoreInOneTransactionDoesNotMakeAForeignRowTheInsertedVersion() {
         insertAddress(1);
         source.execute("DELETE FROM address; INSERT INTO address VALUES (1, 'foreign')");
-        source.execute("DO $$ BEGIN UPDATE address SET id = id; UPDATE slicerelay.inserted_row SET row_key = row_key; END $$");
+        source.execute(
+                "DO $$ BEGIN UPDATE address SET id = id; UPDATE slicerelay.inserted_row SET row_key = row_key; END $$");
 
-        assertThat(fixture.decideWrite("1", formatInsert("visit", "'address_id': 1"))).startsWith("rejected unproven_reference");
+        assertThat(fixture.decideWrite("1", formatInsert("visit", "'address_id': 1")))
+                .startsWith("rejected unproven_reference");
     }
 
     @Test
     void reusedKeyOfAnOwnRowStaysOwnInATableThatOnlyGoesUp() throws SQLException {
-        source.execute("CREATE TABLE shift (id integer PRIMARY KEY); CREATE TABLE entry (shift_id integer REFERENCES shift)");
+        source.execute(
+                "CREATE TABLE shift (id integer PRIMARY KEY); CREATE TABLE entry (shift_id integer REFERENCES shift)");
         fixture.installRules(RULES + "  - {table: shift, insert: true}\n  - {table: entry, insert: true}");
         assertThat(fixture.decideWrite("1", formatInsert("shift", "'id': 1"))).startsWith("applied");
         source.execute("DELETE FROM shift; INSERT INTO shift VALUES (1)");

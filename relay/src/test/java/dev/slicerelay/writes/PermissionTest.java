@@ -181,21 +181,30 @@ class PermissionTest {
                 [{'insert': 'sales_order', 'values': {'customer_id': 2}},
                  {'update': 'sales_order', 'key': {'id': KEY}, 'set': {'note': 'gift'}}]""";
 
-        assertThat(fixture.decideWrite("1", operations.replace("KEY", "{'from': 0, 'column': 'id'}"))).startsWith("applied");
+        assertThat(fixture.decideWrite("1", operations.replace("KEY", "{'from': 0, 'column': 'id'}")))
+                .startsWith("applied");
         assertThat(fixture.decideWrite("1", operations.replace("KEY", "20"))).startsWith("rejected not_selected");
-        assertThat(source.queryRows("SELECT coalesce(note, '') FROM sales_order ORDER BY id")).containsExactly("gift", "");
+        assertThat(source.queryRows("SELECT coalesce(note, '') FROM sales_order ORDER BY id"))
+                .containsExactly("gift", "");
     }
 
     @Test
     void referenceToTheOfficesTableIsTheOfficeColumnOfATableThatOnlyGoesUp() throws SQLException {
         fixture.install(
-                SHOP_SCHEMA + "CREATE TABLE request (sender integer REFERENCES branch, recipient integer REFERENCES branch)",
+                SHOP_SCHEMA
+                        + "CREATE TABLE request (sender integer REFERENCES branch, recipient integer REFERENCES branch)",
                 SHOP_SELECTION.replace("rules:\n", "rules:\n  - {table: branch, all_offices: true}\n")
                         + "writes: [{table: till_event, insert: true}, {table: request, insert: true, office_column: sender}]");
 
-        assertThat(fixture.decideWrite("1", "[{'insert': 'till_event', 'values': {'branch_id': 2}}]")).startsWith("rejected not_permitted");
-        assertThat(fixture.decideWrite("1", "[{'insert': 'till_event', 'values': {}}, {'insert': 'request', 'values': {'recipient': 2}}]")).startsWith("applied");
-        assertThat(source.queryRows("SELECT branch_id::text FROM till_event UNION ALL SELECT request::text FROM request")).containsExactly("1", "(1,2)");
+        assertThat(fixture.decideWrite("1", "[{'insert': 'till_event', 'values': {'branch_id': 2}}]"))
+                .startsWith("rejected not_permitted");
+        assertThat(fixture.decideWrite(
+                        "1",
+                        "[{'insert': 'till_event', 'values': {}}, {'insert': 'request', 'values': {'recipient': 2}}]"))
+                .startsWith("applied");
+        assertThat(source.queryRows(
+                        "SELECT branch_id::text FROM till_event UNION ALL SELECT request::text FROM request"))
+                .containsExactly("1", "(1,2)");
     }
 
     @Test

@@ -84,7 +84,8 @@ class TriggerEffectTest {
         for (String number : List.of("NaN", " -Infinity", "inf")) {
             assertThat(fixture.decideWrite(
                             "1",
-                            "[{'update': 'stock', 'key': {'branch_id': 1, 'product_id': 1}, 'add': {'quantity': '" + number + "'}}]"))
+                            "[{'update': 'stock', 'key': {'branch_id': 1, 'product_id': 1}, 'add': {'quantity': '"
+                                    + number + "'}}]"))
                     .startsWith("rejected malformed");
         }
     }

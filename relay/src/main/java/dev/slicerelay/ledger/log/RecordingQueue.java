@@ -1,10 +1,10 @@
 package dev.slicerelay.ledger.log;
 
-import dev.slicerelay.ledger.proof.ProofRecorder;
-import java.util.List;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
+import dev.slicerelay.ledger.proof.ProofRecorder;
 import dev.slicerelay.model.Position;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,7 +38,8 @@ public final class RecordingQueue {
 
     private boolean isSkipping;
 
-    public RecordingQueue(MembershipLog log, ProofRecorder proofs, Slices slices, Executor executor, long maxByteCount) {
+    public RecordingQueue(
+            MembershipLog log, ProofRecorder proofs, Slices slices, Executor executor, long maxByteCount) {
         this.log = log;
         this.proofs = proofs;
         this.slices = slices;
@@ -64,7 +65,7 @@ public final class RecordingQueue {
                     try {
                         if (position.horizon() > restartHorizon) {
                             MembershipRecorder.recordBatch(log, slices, position, changes);
- proofs.recordBatch(position.horizon(), changes);
+                            proofs.recordBatch(position.horizon(), changes);
                         } else {
                             restartAt(position);
                         }
@@ -86,9 +87,9 @@ public final class RecordingQueue {
     }
 
     private void restartAt(Position position) {
- log.restartAt(position);
- proofs.restartAt(position.horizon());
- }
+        log.restartAt(position);
+        proofs.restartAt(position.horizon());
+    }
 
     /** Waits until the log has the entries of every added batch. Any thread may call it. */
     public void awaitBatches() {
@@ -97,8 +98,8 @@ public final class RecordingQueue {
 
     /** See {@link MembershipLog#prepareFlush}. Later batches are recorded while the file is written. */
     public CompletableFuture<Void> flushLog(long checkpointHorizon) {
-        CompletableFuture<List<Runnable>> sealed =
-                lastTask.thenApplyAsync(_ -> List.of(log.prepareFlush(checkpointHorizon), proofs.prepareFlush()), executor);
+        CompletableFuture<List<Runnable>> sealed = lastTask.thenApplyAsync(
+                _ -> List.of(log.prepareFlush(checkpointHorizon), proofs.prepareFlush()), executor);
         lastTask = sealed.thenRun(() -> {});
         return sealed.thenAcceptAsync(tasks -> tasks.forEach(Runnable::run), executor);
     }

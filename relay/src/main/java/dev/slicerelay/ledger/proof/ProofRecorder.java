@@ -104,7 +104,9 @@ public final class ProofRecorder {
             if (oldAddress != RowImages.ABSENT
                     && oldAddress != newAddress
                     && !table.hasSyntheticKey()
-                    && (newAddress == RowImages.ABSENT || (changes.mayHaveReinsertedRows() && images.getCreatedHorizon(newAddress) == lastHorizon))) {
+                    && (newAddress == RowImages.ABSENT
+                            || (changes.mayHaveReinsertedRows()
+                                    && images.getCreatedHorizon(newAddress) == lastHorizon))) {
                 Row row = new RowReader(table.columns()).wrap(images.readImage(oldAddress));
                 Map<Integer, String> values = new HashMap<>();
                 for (int column : table.keyColumns()) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.system.ClusterFixture;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -30,7 +31,8 @@ class PastReferenceTest {
     @BeforeEach
     void loadOffice() {
         Tills.installShop(fixture);
-        source.execute("ALTER TABLE customer ADD referred_by int REFERENCES customer; INSERT INTO customer VALUES (5, 1, 'e', 4)");
+        source.execute(
+                "ALTER TABLE customer ADD referred_by int REFERENCES customer; INSERT INTO customer VALUES (5, 1, 'e', 4)");
         fixture.installRules(Tills.RULES + "  - {table: customer, insert: true}");
         relay = cluster.startRelay();
         office = cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -54,7 +56,8 @@ class PastReferenceTest {
         insertWrite(local, "referenced", formatSale(4, "referenced"));
         changeSource("UPDATE customer SET branch_id = 2 WHERE id IN (1, 2)");
         changeSource("UPDATE customer SET branch_id = 1 WHERE id IN (2, 4)");
-        changeSource("ALTER TABLE customer ADD email text DEFAULT 'none'; UPDATE customer SET branch_id = 2 WHERE id = 3");
+        changeSource("ALTER TABLE customer ADD points int DEFAULT 0; UPDATE customer SET branch_id = 2 WHERE id = 3");
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
         relay.stop();
         relay.start();
         changeSource("UPDATE customer SET branch_id = 2 WHERE id IN (2, 4)");
@@ -63,7 +66,8 @@ class PastReferenceTest {
         office.start();
 
         assertThat(awaitOutcomes(local))
-                .containsExactly("before applied", "repeated applied", "migrated applied", "referenced forbidden_reference");
+                .containsExactly(
+                        "before applied", "repeated applied", "migrated applied", "referenced forbidden_reference");
         fixture.awaitExactSlices();
     }
 
@@ -82,16 +86,22 @@ class PastReferenceTest {
         office.start();
 
         assertThat(awaitOutcomes(local))
-                .containsExactly("selection unproven_reference", "slice unproven_reference", "moved-key unproven_reference");
+                .containsExactly(
+                        "selection unproven_reference", "slice unproven_reference", "moved-key unproven_reference");
         fixture.awaitExactSlices();
-        assertThat(local.queryLong("SELECT count(*) FROM customer WHERE phone = 'foreign'")).isZero();
+        assertThat(local.queryLong("SELECT count(*) FROM customer WHERE phone = 'foreign'"))
+                .isZero();
     }
 
     @Test
     void ownRowEndsWithItsDelete() {
-        insertWrite(local, "customers", "[{'insert': 'customer', 'values': {'id': 6}}, {'insert': 'customer', 'values': {'id': 7}}]");
+        insertWrite(
+                local,
+                "customers",
+                "[{'insert': 'customer', 'values': {'id': 6}}, {'insert': 'customer', 'values': {'id': 7}}]");
         assertThat(awaitOutcomes(local)).containsExactly("customers applied");
-        changeSource("BEGIN; DELETE FROM customer WHERE id = 6; INSERT INTO customer VALUES (6, 2); UPDATE customer SET branch_id = 2 WHERE id = 7; COMMIT");
+        changeSource(
+                "BEGIN; DELETE FROM customer WHERE id = 6; INSERT INTO customer VALUES (6, 2); UPDATE customer SET branch_id = 2 WHERE id = 7; COMMIT");
         Polling.waitUntil(
                 "the relay has deleted the record of the freed key",
                 ClusterFixture.TIMEOUT,
@@ -100,6 +110,7 @@ class PastReferenceTest {
         insertWrite(local, "reused", formatSale(6, "reused"));
         insertWrite(local, "reassigned", formatSale(7, "reassigned"));
 
-        assertThat(awaitOutcomes(local)).containsExactly("customers applied", "reused forbidden_reference", "reassigned applied");
+        assertThat(awaitOutcomes(local))
+                .containsExactly("customers applied", "reused forbidden_reference", "reassigned applied");
     }
 }

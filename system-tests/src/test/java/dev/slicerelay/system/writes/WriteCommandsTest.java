@@ -77,7 +77,8 @@ class WriteCommandsTest {
                         "foreign forbidden_reference",
                         "reused-key unproven_reference");
         cluster.runHelperCommand("writes", "retry", "reused-key").requireSuccess();
-        assertThat(source.queryLong("SELECT count(*) FROM delivery WHERE customer_id = 6")).isOne();
+        assertThat(source.queryLong("SELECT count(*) FROM delivery WHERE customer_id = 6"))
+                .isOne();
         assertThat(source.queryRows("SELECT customer_id FROM sale")).containsExactly("5");
     }
 

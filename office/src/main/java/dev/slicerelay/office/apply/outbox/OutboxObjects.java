@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.outbox;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.ReceiptTable.WritableTable;
@@ -20,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,8 +60,12 @@ public final class OutboxObjects {
         for (Table table : previous.tables()) {
             Table nextTable = findTable(next, table.id()).orElse(null);
             TableName view = previousNames.get(table.id());
-            if (view != null && views.contains(view)
-                    && (nextTable == null || statements.resolvesViewsInDdl() || !hasSameView(table, nextTable) || !view.equals(nextNames.get(table.id())))) {
+            if (view != null
+                    && views.contains(view)
+                    && (nextTable == null
+                            || statements.resolvesViewsInDdl()
+                            || !hasSameView(table, nextTable)
+                            || !view.equals(nextNames.get(table.id())))) {
                 statements.detachView(
                         view,
                         nextNames.getOrDefault(table.id(), view),
@@ -158,7 +162,8 @@ public final class OutboxObjects {
         for (WritableTable writable : ReceiptTable.listWritableTables(schema)) {
             Table table = findTable(schema, writable.tableId()).orElse(null);
             for (int number = 1; table != null && !names.containsKey(table.id()); number++) {
-                TableName view = statements.appendSuffix(dialect.getTableName(table), number == 1 ? "_merged" : "_merged_" + number);
+                TableName view = statements.appendSuffix(
+                        dialect.getTableName(table), number == 1 ? "_merged" : "_merged_" + number);
                 if (takenNames.add(view.toSql())) {
                     names.put(table.id(), view);
                 }

@@ -121,7 +121,8 @@ final class PostgresOutboxStatements implements OutboxStatements {
     public TableName appendSuffix(TableName name, String suffix) throws SQLException {
         return session.queryList(
                         "SELECT ?::text::name",
-                        result -> new TableName(name.namespace(), result.getString(1).substring(suffix.length()) + suffix),
+                        result -> new TableName(
+                                name.namespace(), result.getString(1).substring(suffix.length()) + suffix),
                         suffix + name.name())
                 .getFirst();
     }

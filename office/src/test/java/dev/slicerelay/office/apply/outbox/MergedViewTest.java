@@ -284,8 +284,11 @@ class MergedViewTest extends OutboxTestBase {
         deliverChanges("+" + prefix + "a|1", "+" + prefix + "b|2");
 
         boolean isShortened = engine != Engine.SQLITE;
-        assertThat(office.queryRows("SELECT * FROM " + (isShortened ? "t".repeat(56) : prefix + "a") + "_merged")).containsExactly("1");
-        assertThat(office.queryRows("SELECT * FROM " + (isShortened ? "t".repeat(54) + "_merged_2" : prefix + "b_merged"))).containsExactly("2");
+        assertThat(office.queryRows("SELECT * FROM " + (isShortened ? "t".repeat(56) : prefix + "a") + "_merged"))
+                .containsExactly("1");
+        assertThat(office.queryRows(
+                        "SELECT * FROM " + (isShortened ? "t".repeat(54) + "_merged_2" : prefix + "b_merged")))
+                .containsExactly("2");
     }
 
     @Test
