@@ -70,6 +70,13 @@ abstract class CellList {
         return index;
     }
 
+    /** Copies offsets, and adds {@code shift} to each. In a method of its own, C1 keeps the loop's variables in registers. */
+    static void shiftBounds(int[] source, int fromIndex, int toIndex, int shift, int[] target, int targetIndex) {
+        for (int index = fromIndex, distance = targetIndex - fromIndex; index < toIndex; index++) {
+            target[index + distance] = source[index] + shift;
+        }
+    }
+
     final void resizeKeys(int capacity) {
         bounds = Arrays.copyOf(bounds, capacity + 1);
         highKeys = Arrays.copyOf(highKeys, capacity);

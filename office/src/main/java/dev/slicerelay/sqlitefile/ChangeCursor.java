@@ -14,6 +14,9 @@ public final class ChangeCursor {
 
     private final ChangeLog log;
     private final boolean isIndex;
+    /** Whether the changes are entries whose first field ascends. */
+    private final boolean isAscending;
+
     private final CellComparator comparator;
     private final RunReader[] runs;
     /** The indexes of the unfinished runs other than {@link #currentRun}, in descending order of their next keys, which are distinct. */
@@ -26,6 +29,7 @@ public final class ChangeCursor {
     ChangeCursor(ChangeLog log, List<RunReader> runs) throws IOException {
         this.log = log;
         isIndex = log.order.isIndex();
+        isAscending = isIndex && !log.order.isDescending(0);
         comparator = new CellComparator(log.order);
         block = runs.getFirst().block;
         this.runs = runs.toArray(new RunReader[0]);
@@ -65,24 +69,29 @@ public final class ChangeCursor {
         return comparator.comparePrefixes(block, index, block, otherIndex, fieldCount) == 0;
     }
 
-    /** Returns whether the orders of both cursors treat the first {@code fieldCount} fields alike. */
-    public boolean hasSameOrder(ChangeCursor other, int fieldCount) {
-        return log.order.hasSamePrefix(other.log.order, fieldCount);
-    }
-
-    /** Compares the first {@code fieldCount} fields of the current entries. Requires {@link #hasSameOrder}. */
-    public int comparePrefixes(ChangeCursor other, int fieldCount) throws IOException {
-        return comparator.comparePrefixes(block, index, other.block, other.index, fieldCount);
-    }
-
-    /** Moves from the current change of a rowid table to the first one from {@code rowid} on, and returns false at the end. */
-    public boolean seekRowid(long rowid) throws IOException {
-        while (block.highKeys[index] < rowid) {
-            if (!advanceChange()) {
-                return false;
-            }
+    /**
+     * Moves to the next change with {@code isDelete} whose first field is not the integer {@code value}, and returns true, if that is the
+     * next such change of the current range and starts with an integer. Otherwise it may move to an earlier change.
+     */
+    public boolean tryAdvanceInteger(long value, boolean isDelete) {
+        long[] highKeys = block.highKeys;
+        byte[] deleteFlags = block.deleteFlags;
+        long skippedKey = value << 1;
+        int next = index + 1;
+        if (!isAscending || skippedKey >> 1 != value || !KeyOrder.isInteger(skippedKey)) {
+            return false;
         }
-        return true;
+        while (next < endIndex && (highKeys[next] == skippedKey || (deleteFlags[next] != 0) != isDelete)) {
+            next++;
+        }
+        boolean isFound = next < endIndex && KeyOrder.isInteger(highKeys[next]);
+        index = isFound ? next : next - 1;
+        return isFound;
+    }
+
+    /** Follows a successful {@link #tryAdvanceInteger}. */
+    public long getFirstInteger() {
+        return block.highKeys[index] >> 1;
     }
 
     public boolean isDelete() {

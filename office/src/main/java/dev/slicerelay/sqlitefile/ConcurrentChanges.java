@@ -71,7 +71,9 @@ public final class ConcurrentChanges {
     }
 
     private static BitSet listTreePages(PageStore version, int rootPageNumber) throws IOException {
-        return new TreeWalker(version, false).walkTree(rootPageNumber).mergeSets();
+        TreeWalker walker = new TreeWalker(version, false);
+        walker.walkTree(rootPageNumber);
+        return walker.listLastTree().mergeSets();
     }
 
     private BitSet listDifferingPages(BitSet pages, BitSet otherPages) {

@@ -2,6 +2,11 @@ package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +20,7 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
     final DatabaseTrees initialTrees;
 
     private final PageStore pages;
+    private final Map<Integer, List<LeafObserver>> observers = new HashMap<>();
     private boolean isUsable = true;
 
     /** Checks the references between b-tree pages. */
@@ -45,7 +51,7 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
             throw new DuplicateKeyException(rootPageNumber, uniqueFieldCount);
         };
         new TreeMerger(new PayloadStore(pages, order), rootPageNumber, changes, uniqueFieldCount, duplicates, listener)
-                .mergeTree();
+                .mergeTree(pollObservers(rootPageNumber));
         endOperation();
     }
 
@@ -56,7 +62,7 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
         beginOperation();
         pages.claimTree(rootPageNumber, order);
         new TreeMerger(new PayloadStore(pages, order), rootPageNumber, changes, uniqueFieldCount, duplicates, null)
-                .mergeTree();
+                .mergeTree(pollObservers(rootPageNumber));
         endOperation();
     }
 
@@ -72,6 +78,20 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
         boolean isAdopted = edit.tryAdopt();
         endOperation();
         return isAdopted;
+    }
+
+    /** Shows {@code observer} the leaves of the next merge into the b-tree at {@code rootPageNumber}, if any follows. */
+    public void observeLeaves(int rootPageNumber, LeafObserver observer) {
+        observers.computeIfAbsent(rootPageNumber, _ -> new ArrayList<>()).add(observer);
+    }
+
+    /** Removes the observers of the b-trees that have had no merge. */
+    public void clearObservers() {
+        observers.clear();
+    }
+
+    private List<LeafObserver> pollObservers(int rootPageNumber) {
+        return Objects.requireNonNullElse(observers.remove(rootPageNumber), List.of());
     }
 
     /** Creates an empty b-tree and returns its root page, which the caller must enter in sqlite_schema. */

@@ -33,9 +33,8 @@ public final class DatabaseTrees {
         this.pages = pages;
         walker = new TreeWalker(pages, true);
         visitRoots(pages, walker, root -> {
-            TreeWalker.TreePages treePages = walker.walkTree(root);
-            if (treePages.leaves().cardinality() > pages.pageCount / LARGE_TREE_DIVISOR) {
-                largeTrees.put(root, treePages);
+            if (walker.walkTree(root) > pages.pageCount / LARGE_TREE_DIVISOR) {
+                largeTrees.put(root, walker.listLastTree());
             }
         });
     }
@@ -62,9 +61,9 @@ public final class DatabaseTrees {
         return mapLargeTrees(TreeWalker.TreePages::mergeSets);
     }
 
-    /** Returns the pages of all b-trees. The caller must not modify them. */
-    BitSet getTreePages() {
-        return walker.referencedPages;
+    /** Returns the pages of all b-trees. */
+    BitSet listTreePages() {
+        return walker.listReferencedPages();
     }
 
     private Map<Integer, BitSet> mapLargeTrees(Function<TreeWalker.TreePages, BitSet> mapper) {

@@ -10,11 +10,19 @@ final class Encoding {
 
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
     // The masks of a byte swap.
     static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
     static final long EVEN_SHORTS = 0x0000_FFFF_0000_FFFFL;
 
     private Encoding() {}
+
+    /** Equals {@link Integer#reverseBytes}, and is short enough for the C1 compiler to inline. */
+    static int swapBytes(int value) {
+        int halves = (value & 0xFF_00FF) << Byte.SIZE | ((value >>> Byte.SIZE) & 0xFF_00FF);
+        return halves << Short.SIZE | halves >>> Short.SIZE;
+    }
 
     static int readShort(byte[] bytes, int offset) {
         return (bytes[offset] & 255) << 8 | (bytes[offset + 1] & 255);

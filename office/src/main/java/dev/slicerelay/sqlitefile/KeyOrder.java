@@ -18,6 +18,7 @@ public final class KeyOrder {
     static final long ABSENT_FIELD = Long.MIN_VALUE;
 
     private static final long INTEGER_LIMIT = (1L << 61) - 1;
+    private static final long NON_INTEGER_BITS = 3L << 62 | 1;
     private static final long TEXT_BITS = 2L << 61;
     private static final long BLOB_BITS = 3L << 61;
     private static final int PREFIX_LENGTH = 7;
@@ -69,7 +70,11 @@ public final class KeyOrder {
         return isDescending[field];
     }
 
-    boolean hasSamePrefix(KeyOrder other, int fieldCount) {
+    /** Returns whether this order sorts the first {@code fieldCount} fields as {@code other}, that of an index, does. */
+    public boolean hasSamePrefix(KeyOrder other, int fieldCount) {
+        if (!isIndex()) {
+            return !other.isDescending[0];
+        }
         for (int field = 0; field < fieldCount; field++) {
             if (collations[field] != other.collations[field] || isDescending[field] != other.isDescending[field]) {
                 return false;
@@ -182,6 +187,11 @@ public final class KeyOrder {
 
     static boolean isExact(long abbreviation) {
         return (abbreviation & 1) == 0;
+    }
+
+    /** Returns whether {@code abbreviation}, of an ascending field, is twice the field's value. */
+    static boolean isInteger(long abbreviation) {
+        return ((abbreviation + INTEGER_LIMIT + 1) & NON_INTEGER_BITS) == 0;
     }
 
     /** Sets the abbreviation of cell {@code index} of {@code cells}, whose whole key is {@code record}. */

@@ -1,7 +1,9 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,11 @@ final class LevelBuilder {
     private int firstReusableIndex;
     private int reusableCount;
     private @Nullable LevelBuilder parent;
+    private final List<LeafObserver> observers = new ArrayList<>();
+    private @Nullable WrittenLeaf writtenLeaf;
+
+    /** Whether the next page directly follows the last one that was written. */
+    private boolean isContiguous;
 
     LevelBuilder(PayloadStore payloads, boolean isLeaf, @Nullable LevelBuilder parent) {
         this.payloads = payloads;
@@ -55,6 +62,11 @@ final class LevelBuilder {
         cellOverhead = isLeaf ? 2 : 2 + TreePage.CHILD_POINTER_SIZE;
         capacity = pages.pageSize - (isLeaf ? TreePage.LEAF_HEADER_SIZE : TreePage.INTERIOR_HEADER_SIZE);
         writer = new PageWriter(pages, isIndex);
+    }
+
+    /** Requires the level of the leaves. */
+    void addObservers(List<LeafObserver> added) {
+        observers.addAll(added);
     }
 
     /** Declares that the cells of {@code page} will be appended, so that it may be overwritten or freed. */
@@ -139,6 +151,7 @@ final class LevelBuilder {
             }
             flushCells();
         }
+        isContiguous = false;
         freeReusablePages();
         return true;
     }
@@ -169,6 +182,8 @@ final class LevelBuilder {
 
     /** Takes this level's last page back from the parent, and puts its cells before the buffered ones. */
     private void prependPreviousPage() throws IOException {
+        // The observers may have seen those cells, and later ones.
+        observers.clear();
         LevelBuilder upper = getParent();
         if (upper.firstIndex == upper.endIndex) {
             upper.prependPreviousPage();
@@ -284,6 +299,9 @@ final class LevelBuilder {
     private void emitPage(int toIndex) throws IOException {
         int pageNumber = pages.allocateTreePage(reusableCount > 0 ? pollReusablePage() : 0, isLeaf);
         writePage(pageNumber, toIndex);
+        if (!observers.isEmpty()) {
+            notifyObservers(toIndex);
+        }
         if (separatorCount == 0) {
             int rowidOffset = Encoding.skipVarint(buffer, bounds[toIndex]);
             int rowidSize = Encoding.skipVarint(buffer, rowidOffset) - rowidOffset;
@@ -292,6 +310,21 @@ final class LevelBuilder {
             getParent().copyCell(pageNumber, buffer, bounds, toIndex);
         }
         firstIndex = toIndex + separatorCount;
+    }
+
+    private void notifyObservers(int toIndex) throws IOException {
+        if (writtenLeaf == null) {
+            writtenLeaf = new WrittenLeaf(payloads);
+        }
+        boolean hasSeparator = separatorCount > 0 && bounds[toIndex + 1] < bounds[toIndex];
+        writtenLeaf.loadCells(buffer, bounds, firstIndex, hasSeparator ? toIndex + 1 : toIndex, isContiguous);
+        isContiguous = true;
+        for (int index = observers.size() - 1; index >= 0; index--) {
+            writtenLeaf.rewindLookups();
+            if (!observers.get(index).acceptLeaf(writtenLeaf)) {
+                observers.remove(index);
+            }
+        }
     }
 
     private void writePage(int pageNumber, int toIndex) throws IOException {

@@ -34,11 +34,10 @@ final class PackedEntryMerger {
             long lowKey = block.lowKeys[index];
             int offset = bounds[count];
             int shift = offset - pageBounds[position];
-            int nextPosition = position == toIndex ? toIndex : page.skipSmallerKeys(position, toIndex, highKey, lowKey);
-            boolean isFound = nextPosition < toIndex
-                    && page.highKeys[nextPosition] == highKey
-                    && page.lowKeys[nextPosition] == lowKey;
-            shiftBounds(pageBounds, position + 1, nextPosition + 1, shift, bounds, count + 1);
+            int found = searchEntry(page, position, toIndex, highKey, lowKey);
+            boolean isFound = found >= 0;
+            int nextPosition = found ^ (found >> (Integer.SIZE - 1));
+            CellList.shiftBounds(pageBounds, position + 1, nextPosition + 1, shift, bounds, count + 1);
             count += nextPosition - position;
             position = nextPosition;
             int start = bounds[count];
@@ -62,11 +61,16 @@ final class PackedEntryMerger {
         return position;
     }
 
-    /** In a method of its own, C1 keeps the loop's variables in registers. */
-    private static void shiftBounds(
-            int[] source, int fromIndex, int toIndex, int shift, int[] target, int targetIndex) {
-        for (int index = fromIndex, distance = targetIndex - fromIndex; index < toIndex; index++) {
-            target[index + distance] = source[index] + shift;
+    /** Returns the index of the cell with the key, or the complement of its insertion point. */
+    private static int searchEntry(TreePage page, int fromIndex, int toIndex, long highKey, long lowKey)
+            throws IOException {
+        if (page.hasFirstIntegers && toIndex == page.count && highKey >= 0) {
+            int found = page.searchEntry(fromIndex, (int) (highKey >> 1), (int) (lowKey >> 1));
+            if (found != StoredCells.UNDECIDED) {
+                return found;
+            }
         }
+        int index = page.skipSmallerKeys(fromIndex, toIndex, highKey, lowKey);
+        return index < toIndex && page.highKeys[index] == highKey && page.lowKeys[index] == lowKey ? index : ~index;
     }
 }

@@ -167,11 +167,28 @@ sealed class PageStore permits InPlacePageStore, ShadowPageStore {
         freePages.set(pageNumber);
     }
 
-    /** Extends the database to {@code lastPageNumber}, and marks the added pages as free. */
-    final void extendDatabase(long lastPageNumber) throws DatabaseFormatException {
-        if (lastPageNumber > MAX_PAGE_COUNT) {
+    /** Takes a free page, or one after the end of the database. */
+    final void claimPage(long pageNumber) throws DatabaseFormatException {
+        if (pageNumber <= pageCount) {
+            freePages.clear((int) pageNumber);
+        } else {
+            // Clearing the last bit of a BitSet scans all zero words before it, so the page is not marked as free
+            // first.
+            requirePageCount(pageNumber);
+            extendDatabase(pageNumber - 1);
+            pageCount = (int) pageNumber;
+        }
+    }
+
+    private static void requirePageCount(long newPageCount) throws DatabaseFormatException {
+        if (newPageCount > MAX_PAGE_COUNT) {
             throw new DatabaseFormatException("the database would exceed " + MAX_PAGE_COUNT + " pages");
         }
+    }
+
+    /** Extends the database to {@code lastPageNumber}, and marks the added pages as free. */
+    final void extendDatabase(long lastPageNumber) throws DatabaseFormatException {
+        requirePageCount(lastPageNumber);
         if (lastPageNumber > pageCount) {
             freePages.set(pageCount + 1, (int) lastPageNumber + 1);
             freePages.clear(lockBytePageNumber);

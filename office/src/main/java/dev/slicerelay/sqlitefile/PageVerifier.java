@@ -32,7 +32,7 @@ public final class PageVerifier {
 
     /** Checks that no overflow page of any b-tree is free or has another owner. It must precede {@link #scanTree}. */
     public void checkOverflowPages() throws IOException {
-        BitSet treePages = trees.getTreePages();
+        BitSet treePages = trees.listTreePages();
         pages.source.declareGroups(List.of(treePages));
         BitSet usedPages = (BitSet) treePages.clone();
         RawPage page = new RawPage(pages);

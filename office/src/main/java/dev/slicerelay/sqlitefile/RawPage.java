@@ -88,21 +88,18 @@ final class RawPage {
         return index == cellCount ? headerOffset + TreePage.RIGHT_CHILD_OFFSET : getCellOffset(index);
     }
 
-    /** Sets the bit of each child, which is only checked to be within the database. */
-    void markChildren(long[] words) throws DatabaseFormatException {
+    /** Sets the bit of each child. Returns the index of the first one that is outside the database or has its bit set, or -1. */
+    int markChildren(long[] words) throws DatabaseFormatException {
         byte[] bytes = image;
         int pageCount = pages.pageCount;
         for (int index = 0; index <= cellCount; index++) {
-            int offset = getChildOffset(index);
-            int child = bytes[offset] << 24
-                    | (bytes[offset + 1] & 255) << 16
-                    | (bytes[offset + 2] & 255) << 8
-                    | (bytes[offset + 3] & 255);
-            if (child < 2 || child > pageCount) {
-                pages.checkReference(child);
+            int child = Encoding.swapBytes((int) Encoding.INT_VIEW.get(bytes, getChildOffset(index)));
+            if (child < 2 || child > pageCount || (words[child >>> 6] & 1L << child) != 0) {
+                return index;
             }
             words[child >>> 6] |= 1L << child;
         }
+        return -1;
     }
 
     int[] listChildren() throws DatabaseFormatException {

@@ -110,8 +110,7 @@ final class ShadowPageStore extends PageStore {
             freePage(replacedPageNumber);
         }
         long pageNumber = allocator.allocatePage(!isLeaf && !isLocked);
-        extendDatabase(pageNumber);
-        freePages.clear((int) pageNumber);
+        claimPage(pageNumber);
         privatePages.set((int) pageNumber);
         return (int) pageNumber;
     }

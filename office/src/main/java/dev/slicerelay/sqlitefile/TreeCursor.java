@@ -28,7 +28,15 @@ public final class TreeCursor {
 
     /** Returns whether a rowid table has the row. */
     public boolean seekRowid(long rowid) throws IOException {
-        probe.saveAbbreviation(rowid, rowid);
+        TreePage leaf = depth < 0 ? null : path[depth];
+        if (leaf != null && leaf.isLeaf && positions[depth] < leaf.count && leaf.highKeys[positions[depth]] <= rowid) {
+            int index = leaf.skipSmallerKeys(positions[depth], leaf.count, rowid, rowid);
+            if (index < leaf.count) {
+                positions[depth] = index;
+                return leaf.highKeys[index] == rowid;
+            }
+        }
+        probe.saveInteger(rowid);
         return seekProbe(0);
     }
 
@@ -44,16 +52,20 @@ public final class TreeCursor {
 
     /** Returns whether the first field of some entry equals {@code firstField}. */
     public boolean seekInteger(long firstField) throws IOException {
-        long highKey = order.computeHighKey(firstField);
-        if (KeyOrder.isExact(highKey)) {
-            probe.saveAbbreviation(highKey, KeyOrder.ABSENT_FIELD);
-            return seekProbe(1);
+        TreePage leaf = depth < 0 ? null : path[depth];
+        if (leaf != null
+                && leaf.isLeaf
+                && leaf.hasFirstIntegers
+                && firstField < Integer.MAX_VALUE
+                && leaf.getFirstInteger(positions[depth]) <= firstField) {
+            int index = leaf.skipSmallerIntegers(positions[depth], (int) firstField);
+            if (index < leaf.count) {
+                positions[depth] = index;
+                return leaf.getFirstInteger(index) == firstField;
+            }
         }
-        RecordWriter writer = new RecordWriter();
-        writer.appendInteger(firstField);
-        writer.finishRecord();
-        record.wrapRecord(writer.getBytes(), writer.getOffset(), writer.getLength());
-        return seekPrefix(record, 1);
+        probe.saveInteger(firstField);
+        return seekProbe(1);
     }
 
     /**
@@ -72,6 +84,9 @@ public final class TreeCursor {
         boolean isDescending = order.computeHighKey(1) < order.computeHighKey(0);
         if (isDescending || level < 0) {
             return isDescending ? value : Long.MAX_VALUE;
+        }
+        if (path[level].hasFirstIntegers) {
+            return path[level].getFirstInteger(positions[level]);
         }
         long highKey = path[level].highKeys[positions[level]];
         return KeyOrder.isExact(highKey) ? highKey >> 1 : value;

@@ -2,6 +2,7 @@ package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class TreeMerger {
 
     private final LevelBuilder[] builders = new LevelBuilder[TreePage.MAX_TREE_DEPTH];
     private final ChangeDensity density;
+    private List<LeafObserver> observers = List.of();
     private int levelCount;
     /** The depth of the leaves, or -1 until one has been opened. */
     private int leafDepth = -1;
@@ -71,7 +73,8 @@ final class TreeMerger {
         density = new ChangeDensity(payloads.pages);
     }
 
-    void mergeTree() throws IOException {
+    void mergeTree(List<LeafObserver> leafObservers) throws IOException {
+        observers = leafObservers;
         hasChange = changes.advanceChange();
         if (hasChange) {
             mergeSubtree(0, rootPageNumber, null, 0);
@@ -118,6 +121,7 @@ final class TreeMerger {
         page.loadPage(pageNumber, depth == 0);
         if (depth == levelCount) {
             builders[levelCount++] = new LevelBuilder(payloads, page.isLeaf, depth == 0 ? null : builders[depth - 1]);
+            builders[depth].addObservers(page.isLeaf ? observers : List.of());
         }
         page.checkLevel(builders[depth].isLeaf);
         if (lowerBound.isPresent()) {

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * blocks cover the content area exactly once. The keys of an index leaf are decoded on demand, since most are only copied, so
  * only the first and the last are checked. The cells of an interior page are stored without their child pointers.
  */
-final class TreePage extends CellList {
+final class TreePage extends StoredCells {
     /** SQLite's own limit. */
     static final int MAX_TREE_DEPTH = 20;
 
@@ -21,41 +21,18 @@ final class TreePage extends CellList {
 
     private static final int FIRST_FREE_BLOCK_OFFSET = 1;
     private static final int FRAGMENT_SIZE_OFFSET = 7;
-    /** Lets a cell's header be parsed before its end is compared with the end of the page. */
-    private static final int PADDING_SIZE = 32;
-
-    /** The first step of an exponential search: about half the distance between the changes of a large delivery. */
-    private static final int FIRST_SEARCH_STEP = 7;
-
-    /** The greatest abbreviation of an integer of four bytes. */
-    private static final long MAX_SMALL_KEY = 2L * Integer.MAX_VALUE;
-
-    private static final int SLOPE_BITS = 16;
 
     int pageNumber;
     boolean isLeaf;
     /** Child {@code i} precedes cell {@code i}, and child {@link #count} is the rightmost one. */
     int[] children = new int[0];
 
-    private final PayloadStore payloads;
     private final CellComparator comparator;
     private final int pageSize;
-    private final boolean hasOneField;
-    private final boolean mayHaveSmallPairs;
     private final byte[] image;
-    private final RecordReader keyReader = new RecordReader();
     private int headerOffset;
     private int pointersOffset;
     private byte[] compactedCells = new byte[0];
-    /** Equals {@link #loadCount} for each cell whose key has been decoded. */
-    private int[] keyStamps = new int[0];
-
-    private int loadCount;
-
-    // A search guesses its result from the value at which the last one ended, and the page's density, which has
-    // SLOPE_BITS of fraction.
-    private int anchorValue;
-    private long cellsPerValue;
 
     /** The end of each cell in {@link #image}. */
     private int[] cellEnds = new int[0];
@@ -63,13 +40,9 @@ final class TreePage extends CellList {
     private char[] extentSizes = new char[0];
 
     TreePage(PayloadStore payloads, CellComparator comparator) {
-        super(payloads.order);
-        this.payloads = payloads;
+        super(payloads);
         this.comparator = comparator;
-        maxLocalSize = payloads.maxLocalSize;
         pageSize = payloads.pages.pageSize;
-        hasOneField = order.getFieldCount() == 1;
-        mayHaveSmallPairs = order.isAscendingPair() || order.isAscendingField();
         image = new byte[pageSize + PADDING_SIZE];
     }
 
@@ -109,14 +82,11 @@ final class TreePage extends CellList {
         if (contentOffset < pointersEnd || contentOffset > pageSize || (count == 0 && !mayBeEmpty)) {
             throw new DatabaseFormatException(number, "it has " + count + " cells from offset " + contentOffset);
         }
-        if (count > highKeys.length) {
-            resizeKeys(count + count / 4);
+        resetCells(count, isLeaf && order.isIndex());
+        if (cellEnds.length < count) {
             cellEnds = new int[highKeys.length];
-            keyStamps = new int[highKeys.length];
         }
         bounds[0] = pageSize;
-        loadCount++;
-        hasLazyKeys = isLeaf && order.isIndex();
         parseCells(contentOffset);
         for (int index = 0; !isLeaf && order.isIndex() && index < count; index++) {
             abbreviateKey(index);
@@ -128,14 +98,9 @@ final class TreePage extends CellList {
 
     private boolean hasAscendingKeys() throws IOException {
         if (hasLazyKeys) {
-            if (count < 2) {
-                return true;
-            }
-            boolean isAscending = isAscending(comparator.compareKeys(this, 0, this, count - 1));
-            anchorValue = (int) (highKeys[0] >> 1);
-            cellsPerValue =
-                    ((long) count << SLOPE_BITS) / Math.max(1, (highKeys[count - 1] >> 1) - (highKeys[0] >> 1) + 1);
-            return isAscending;
+            return count < 2
+                    || (hasFirstIntegers && getFirstInteger(0) < getFirstInteger(count - 1))
+                    || isAscending(comparator.compareKeys(this, 0, this, count - 1));
         }
         if (!order.isPrefix) {
             return comparator.isStrictlyAscending(this);
@@ -158,8 +123,7 @@ final class TreePage extends CellList {
             parseInteriorCells(contentOffset);
         } else if (!order.isIndex()) {
             parseTableLeafCells(contentOffset);
-        } else if (tryParseAdjacentEntries(image, pointersOffset, bounds, count, Math.min(maxLocalSize, Byte.MAX_VALUE))
-                && hasNoGaps(contentOffset)) {
+        } else if (tryParseAdjacentEntries() && hasNoGaps(contentOffset)) {
             return;
         } else {
             parseIndexLeafCells(contentOffset);
@@ -168,6 +132,15 @@ final class TreePage extends CellList {
             checkCoverage(contentOffset);
             compactCells();
         }
+        hasFirstIntegers = false;
+        decodeFirstIntegers();
+    }
+
+    private boolean tryParseAdjacentEntries() {
+        int firstOffset = Encoding.readShort(image, pointersOffset);
+        return (firstOffset < pageSize && tryReadFirstType(firstOffset) && tryParseIntegerPairs(pointersOffset))
+                || tryParseAdjacentEntries(
+                        image, pointersOffset, bounds, count, Math.min(maxLocalSize, Byte.MAX_VALUE));
     }
 
     /** Returns whether each cell of an index leaf is short, and ends where the one before it starts, as after a merge. */
@@ -186,117 +159,6 @@ final class TreePage extends CellList {
             offset = next;
         }
         return true;
-    }
-
-    @Override
-    int skipSmallerKeys(int fromIndex, int toIndex, long highKey, long lowKey) throws IOException {
-        if (!hasLazyKeys) {
-            return super.skipSmallerKeys(fromIndex, toIndex, highKey, lowKey);
-        }
-        int low = fromIndex;
-        if (low < toIndex
-                && mayHaveSmallPairs
-                && isSmallInteger(highKey)
-                && (isSmallInteger(lowKey) || lowKey == KeyOrder.ABSENT_FIELD)) {
-            long secondField = lowKey == KeyOrder.ABSENT_FIELD ? 0 : lowKey >> 1;
-            int found = searchSmallPairs(fromIndex, toIndex, highKey << (Integer.SIZE - 1) | secondField);
-            if (found >= 0) {
-                return found;
-            }
-            low = ~found;
-        }
-        if (low == toIndex || !precedesKey(low, highKey, lowKey)) {
-            return low;
-        }
-        low++;
-        for (int high = toIndex, step = FIRST_SEARCH_STEP; low < high; ) {
-            int probe = low + Math.min(step, (high - low) >>> 1);
-            if (precedesKey(probe, highKey, lowKey)) {
-                low = probe + 1;
-                step += step;
-            } else {
-                high = probe;
-            }
-        }
-        return low;
-    }
-
-    /** Returns whether {@code abbreviation} is that of an integer from 0 to 2^31 - 1. */
-    private static boolean isSmallInteger(long abbreviation) {
-        return (abbreviation & ~MAX_SMALL_KEY) == 0;
-    }
-
-    /**
-     * As {@link #skipSmallerKeys}, for a {@code target} in the form of {@link #readSmallPair}. At a cell of another form, it returns the
-     * complement of an index before which all keys are smaller. The search starts where evenly spread values would have the target.
-     */
-    private int searchSmallPairs(int fromIndex, int toIndex, long target) {
-        int low = fromIndex;
-        int high = toIndex;
-        long highPair = 0;
-        int value = (int) (target >>> Integer.SIZE);
-        int probe = low + (int) ((Math.max(0, (long) value - anchorValue) * cellsPerValue) >> SLOPE_BITS);
-        probe = probe >= low && probe < high ? probe : high - 1;
-        for (int probeCount = 0; low < high; probeCount++) {
-            long pair = readSmallPair(bytes, bounds[probe + 1]);
-            if (pair < 0) {
-                return ~low;
-            }
-            // The steps are 1, 1, 2, 2, 4, ...
-            int step = 1 << (probeCount >> 1);
-            if (pair < target) {
-                low = probe + 1;
-                probe += step;
-            } else {
-                high = probe;
-                highPair = pair;
-                probe -= step;
-            }
-            probe = probe >= low && probe < high ? probe : (low + high) >>> 1;
-        }
-        anchorValue = value;
-        if (low < toIndex) {
-            keyStamps[low] = loadCount;
-            setSmallPair(low, highPair);
-        }
-        return low;
-    }
-
-    /** Returns the first field in the upper half and the second in the lower, or -1 unless the entry is two integers of 1 to 4 bytes that are not negative. */
-    private static long readSmallPair(byte[] cells, int offset) {
-        int firstSize = cells[offset + 2];
-        int secondSize = cells[offset + 3];
-        long word = (long) Encoding.LONG_VIEW.get(cells, offset + 4);
-        // This is Long.reverseBytes, which the C1 compiler would call.
-        word = (word & Encoding.EVEN_BYTES) << Byte.SIZE | ((word >>> Byte.SIZE) & Encoding.EVEN_BYTES);
-        word = (word & Encoding.EVEN_SHORTS) << Short.SIZE | ((word >>> Short.SIZE) & Encoding.EVEN_SHORTS);
-        word = word << Integer.SIZE | word >>> Integer.SIZE;
-        long secondWord = word << (Byte.SIZE * firstSize);
-        int errors = (((firstSize - 1) | (secondSize - 1)) & -Integer.BYTES)
-                | (cells[offset] ^ (3 + firstSize + secondSize))
-                | (cells[offset + 1] ^ 3);
-        return errors != 0 || (word | secondWord) < 0
-                ? -1
-                : word >>> (-Byte.SIZE * firstSize) << Integer.SIZE | secondWord >>> (-Byte.SIZE * secondSize);
-    }
-
-    private void setSmallPair(int index, long pair) {
-        highKeys[index] = pair >>> Integer.SIZE << 1;
-        lowKeys[index] = hasOneField ? KeyOrder.ABSENT_FIELD : pair << 1 & MAX_SMALL_KEY;
-    }
-
-    private boolean precedesKey(int index, long highKey, long lowKey) throws IOException {
-        loadKey(index);
-        long key = highKeys[index];
-        return key < highKey || (key == highKey && lowKeys[index] < lowKey);
-    }
-
-    @Override
-    void loadKey(int index) throws IOException {
-        if (hasLazyKeys && keyStamps[index] != loadCount) {
-            keyStamps[index] = loadCount;
-            abbreviateKey(index);
-        }
     }
 
     /** Returns the index of the cell with {@code key}, or the complement of its insertion point. */
@@ -323,11 +185,6 @@ final class TreePage extends CellList {
         if (isLeaf != expectsLeaf) {
             throw new DatabaseFormatException(pageNumber, "its b-tree has leaves at different depths");
         }
-    }
-
-    @Override
-    void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {
-        payloads.wrapKey(bytes, getPayloadOffset(index), getPayloadSize(index), reader, fieldCount);
     }
 
     void wrapRecord(int index, RecordReader reader) throws IOException {
@@ -486,15 +343,5 @@ final class TreePage extends CellList {
             bounds[index + 1] = target;
         }
         System.arraycopy(image, rangeStart, bytes, target, rangeEnd - rangeStart);
-    }
-
-    private void abbreviateKey(int index) throws IOException {
-        long pair = mayHaveSmallPairs ? readSmallPair(bytes, bounds[index + 1]) : -1;
-        if (pair >= 0) {
-            setSmallPair(index, pair);
-        } else {
-            wrapKey(index, keyReader, order.getFieldCount());
-            order.abbreviateKey(keyReader, this, index);
-        }
     }
 }

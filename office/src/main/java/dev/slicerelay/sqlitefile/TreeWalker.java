@@ -14,17 +14,26 @@ final class TreeWalker {
     private final PageStore pages;
     private final boolean mayBeUncached;
     private final RawPage page;
-    /** The children of the level being read, as the words of a {@link BitSet}. */
-    private final long[] childWords;
+    private final BitSet prefetchedPages = new BitSet();
 
-    final BitSet referencedPages = new BitSet();
+    /** The pages that no further page may reference, as the words of a {@link BitSet}. */
+    private final long[] takenWords;
+
+    /** {@link #takenWords} before the leaves of the last b-tree. */
+    private final long[] previousWords;
+
+    private int[] interiorPages = {};
 
     /** {@code mayBeUncached} is false if the b-trees have been walked before. */
     TreeWalker(PageStore pages, boolean mayBeUncached) {
         this.pages = pages;
         this.mayBeUncached = mayBeUncached;
         page = new RawPage(pages);
-        childWords = new long[pages.pageCount / Long.SIZE + 1];
+        takenWords = Arrays.copyOf(pages.freePages.toLongArray(), pages.pageCount / Long.SIZE + 1);
+        previousWords = new long[takenWords.length];
+        if (pages.lockBytePageNumber <= pages.pageCount) {
+            takenWords[pages.lockBytePageNumber / Long.SIZE] |= 1L << pages.lockBytePageNumber;
+        }
     }
 
     /** The pages of one b-tree. Few are interior. */
@@ -38,26 +47,49 @@ final class TreeWalker {
         }
     }
 
-    /** Reads each level in the order of the file, so that adjacent pages share a request. */
-    TreePages walkTree(int rootPageNumber) throws IOException {
-        addReference(rootPageNumber, 0);
-        int[] interiorPages = {};
-        BitSet level = new BitSet();
-        level.set(rootPageNumber);
-        for (int depth = 0; ; depth++) {
-            page.loadPage(level.nextSetBit(0));
-            if (page.isLeaf()) {
-                return new TreePages(level, interiorPages);
-            }
-            int firstIndex = interiorPages.length;
-            interiorPages = Arrays.copyOf(interiorPages, firstIndex + level.cardinality());
-            TreePage.checkDepth(level.nextSetBit(0), depth + 1);
-            level = readChildren(level, interiorPages, firstIndex);
+    /** Returns the number of leaves. It reads each level in the order of the file, so that adjacent pages share a request. */
+    int walkTree(int rootPageNumber) throws IOException {
+        int[] level = walkUpperLevels(rootPageNumber);
+        System.arraycopy(takenWords, 0, previousWords, 0, takenWords.length);
+        if (level.length == 0) {
+            previousWords[rootPageNumber / Long.SIZE] ^= 1L << rootPageNumber;
+            return 1;
         }
+        int leafCount = 0;
+        for (int index = 0; index < level.length; index++) {
+            takeChildren(level, index);
+            leafCount += page.getCellCount() + 1;
+        }
+        return leafCount;
+    }
+
+    /** Returns the pages of the last {@link #walkTree}. Its cost follows the size of the database. */
+    TreePages listLastTree() {
+        long[] leafWords = previousWords;
+        for (int index = 0; index < leafWords.length; index++) {
+            leafWords[index] ^= takenWords[index];
+        }
+        return new TreePages(BitSet.valueOf(leafWords), interiorPages);
+    }
+
+    /** Returns the pages of all walked b-trees. */
+    BitSet listReferencedPages() {
+        BitSet result = BitSet.valueOf(takenWords);
+        result.andNot(pages.freePages);
+        result.clear(pages.lockBytePageNumber);
+        return result;
     }
 
     /** Starts to read the interior pages of the b-tree, and parses only the levels above the lowest of them. */
     void prefetchTree(int rootPageNumber) throws IOException {
+        int[] level = walkUpperLevels(rootPageNumber);
+        if (level.length > 1) {
+            prefetchPages(level, 0, level.length);
+        }
+    }
+
+    /** Sets {@link #interiorPages}, and returns the parents of the leaves in ascending order. */
+    private int[] walkUpperLevels(int rootPageNumber) throws IOException {
         addReference(rootPageNumber, 0);
         int leafDepth = 0;
         for (page.loadPage(rootPageNumber);
@@ -65,49 +97,47 @@ final class TreeWalker {
                 page.loadPage(Encoding.readInt(page.image, page.getChildOffset(0)))) {
             TreePage.checkDepth(rootPageNumber, ++leafDepth);
         }
-        BitSet level = new BitSet();
-        level.set(rootPageNumber);
+        int[] level = leafDepth == 0 ? new int[0] : new int[] {rootPageNumber};
+        interiorPages = level;
         for (int depth = 1; depth < leafDepth; depth++) {
-            page.loadPage(level.nextSetBit(0));
-            level = readChildren(level, new int[level.cardinality()], 0);
+            int levelStart = interiorPages.length;
+            int count = levelStart;
+            for (int index = 0; index < level.length; index++) {
+                takeChildren(level, index);
+                int[] children = page.listChildren();
+                if (count + children.length > interiorPages.length) {
+                    interiorPages = Arrays.copyOf(interiorPages, 2 * count + children.length);
+                }
+                System.arraycopy(children, 0, interiorPages, count, children.length);
+                count += children.length;
+            }
+            interiorPages = Arrays.copyOf(interiorPages, count);
+            level = Arrays.copyOfRange(interiorPages, levelStart, count);
+            Arrays.sort(level);
         }
-        if (leafDepth > 1) {
-            pages.source.prefetchPages(level, 0, level.cardinality());
+        return level;
+    }
+
+    /** Loads the interior page {@code level[index]}, and adds the references to its children. */
+    private void takeChildren(int[] level, int index) throws IOException {
+        if (mayBeUncached && level.length > 1 && index % PREFETCHED_PAGE_COUNT == 0) {
+            prefetchPages(level, index, Math.min(PREFETCHED_PAGE_COUNT, level.length - index));
+        }
+        page.loadPage(level[index]);
+        if (page.isLeaf()) {
+            throw new DatabaseFormatException(level[index], "its b-tree has leaves at different depths");
+        }
+        int refusedIndex = page.markChildren(takenWords);
+        if (refusedIndex >= 0) {
+            addReference(Encoding.readInt(page.image, page.getChildOffset(refusedIndex)), 1);
         }
     }
 
-    /** Also lists the pages of {@code level}, whose first one is loaded, in {@code pageNumbers} from {@code firstIndex} on. */
-    private BitSet readChildren(BitSet level, int[] pageNumbers, int firstIndex) throws IOException {
-        int childCount = 0;
-        int index = firstIndex;
-        for (int number = level.nextSetBit(0); number >= 0; number = level.nextSetBit(number + 1), index++) {
-            if (index > firstIndex) {
-                if (mayBeUncached && (index - firstIndex) % PREFETCHED_PAGE_COUNT == 1) {
-                    pages.source.prefetchPages(level, number, PREFETCHED_PAGE_COUNT);
-                }
-                page.loadPage(number);
-            }
-            if (page.isLeaf()) {
-                throw new DatabaseFormatException(number, "its b-tree has leaves at different depths");
-            }
-            pageNumbers[index] = number;
-            page.markChildren(childWords);
-            childCount += page.getCellCount() + 1;
+    private void prefetchPages(int[] level, int fromIndex, int count) {
+        for (int index = fromIndex; index < fromIndex + count; index++) {
+            prefetchedPages.set(level[index]);
         }
-        BitSet children = BitSet.valueOf(childWords);
-        Arrays.fill(childWords, children.nextSetBit(0) / Long.SIZE, Math.ceilDiv(children.length(), Long.SIZE), 0);
-        if (children.intersects(pages.freePages)
-                || children.intersects(referencedPages)
-                || children.get(pages.lockBytePageNumber)) {
-            for (int child = children.nextSetBit(0); child >= 0; child = children.nextSetBit(child + 1)) {
-                addReference(child, 1);
-            }
-        }
-        if (children.cardinality() < childCount) {
-            throw new DatabaseFormatException(pageNumbers[firstIndex], "its level references a page twice");
-        }
-        referencedPages.or(children);
-        return children;
+        pages.source.prefetchPages(prefetchedPages, level[fromIndex], count);
     }
 
     void addReference(int pageNumber, int depth) throws DatabaseFormatException {
@@ -115,9 +145,9 @@ final class TreeWalker {
             pages.checkReference(pageNumber);
         }
         TreePage.checkDepth(pageNumber, depth);
-        if (referencedPages.get(pageNumber)) {
+        if ((takenWords[pageNumber / Long.SIZE] & 1L << pageNumber) != 0) {
             throw new DatabaseFormatException("page " + pageNumber + " is referenced twice");
         }
-        referencedPages.set(pageNumber);
+        takenWords[pageNumber / Long.SIZE] |= 1L << pageNumber;
     }
 }

@@ -12,6 +12,9 @@ final class BufferPool {
     /** A merge has four such buffers. Larger requests would make a fast disk little faster. */
     static final int WINDOW_BYTES = 512 * 1024;
 
+    /** Under C1, each copy between the heap and a buffer is a native call, so small pages are copied in groups of this size. */
+    static final int COPY_BYTES = 8 * 1024;
+
     /** The buffers of a merge's sequential reads and writes. */
     static final BufferPool WINDOWS = new BufferPool(WINDOW_BYTES);
 

@@ -57,6 +57,11 @@ public final class DirectPageWriter implements ShadowWriter {
         int end;
         boolean isDirect;
 
+        /** The last pages, which the buffer does not have yet. */
+        private byte[] tail = new byte[0];
+
+        private int tailLength;
+
         Run(ByteBuffer buffer) {
             this.buffer = buffer;
         }
@@ -65,9 +70,27 @@ public final class DirectPageWriter implements ShadowWriter {
             return (int) ((pageNumber - 1L) * pageSize - bufferOffset);
         }
 
+        void appendPage(byte[] content) {
+            if (tailLength == tail.length) {
+                copyTail();
+                tail = tail.length > 0 ? tail : new byte[Math.max(pageSize, BufferPool.COPY_BYTES)];
+            }
+            System.arraycopy(content, 0, tail, tailLength, pageSize);
+            tailLength += pageSize;
+            end++;
+        }
+
+        void copyTail() {
+            if (tailLength > 0) {
+                buffer.put(getIndex(end) - tailLength, tail, 0, tailLength);
+                tailLength = 0;
+            }
+        }
+
         boolean tryReadPage(int pageNumber, byte[] target) {
             boolean isContained = pageNumber >= start && pageNumber < end;
             if (isContained) {
+                copyTail();
                 buffer.get(getIndex(pageNumber), target, 0, pageSize);
             }
             return isContained;
@@ -123,8 +146,8 @@ public final class DirectPageWriter implements ShadowWriter {
             run.bufferOffset = DirectFile.alignDown((pageNumber - 1L) * pageSize);
             run.isDirect = kind == PageKind.INDEX_LEAF && !source.isDiskSlow();
         }
-        int index = run.getIndex(run.end++);
-        run.buffer.put(index, content, 0, pageSize);
+        int index = run.getIndex(run.end);
+        run.appendPage(content);
         lastPageNumber = Math.max(lastPageNumber, pageNumber);
         if (run.isDirect
                 ? index + pageSize >= BufferPool.WINDOW_BYTES
@@ -137,6 +160,7 @@ public final class DirectPageWriter implements ShadowWriter {
         if (run.start == run.end) {
             return;
         }
+        run.copyTail();
         directThread.awaitAction();
         isSynced = false;
         isReaderStale = true;

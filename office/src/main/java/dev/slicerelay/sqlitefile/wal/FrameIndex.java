@@ -14,13 +14,18 @@ final class FrameIndex {
 
     private final int shift;
 
+    /** A bit for each remainder of a page number that has a frame. Unlike {@link #entries}, consecutive pages read it in order. */
+    private final long[] filter;
+
     /** Indexes the frames after {@code previousFrame} up to {@code lastFrame}. */
     FrameIndex(ReadAheadFile.Source walIndex, int previousFrame, int lastFrame) throws IOException {
         long frameCount = Math.max(1, (long) lastFrame - previousFrame);
         int bitCount = Long.SIZE - Long.numberOfLeadingZeros(frameCount + frameCount / 2);
         entries = new int[Math.toIntExact(2L << bitCount)];
         shift = Integer.SIZE - bitCount;
+        filter = new long[Math.ceilDiv(entries.length, 8)];
         WalIndexReader.readFrames(walIndex, previousFrame, lastFrame, (pageNumber, frame) -> {
+            filter[getFilterIndex(pageNumber)] |= 1L << pageNumber;
             int index = findEntry(pageNumber);
             entries[index] = pageNumber;
             entries[index + 1] = frame;
@@ -29,8 +34,15 @@ final class FrameIndex {
 
     /** Returns 0 if the page has no frame. */
     int getFrame(int pageNumber) {
+        if ((filter[getFilterIndex(pageNumber)] & 1L << pageNumber) == 0) {
+            return 0;
+        }
         int index = findEntry(pageNumber);
         return entries[index] == 0 ? 0 : entries[index + 1];
+    }
+
+    private int getFilterIndex(int pageNumber) {
+        return (pageNumber >>> 6) & (filter.length - 1);
     }
 
     private int findEntry(int pageNumber) {

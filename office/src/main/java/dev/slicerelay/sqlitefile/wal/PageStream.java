@@ -29,6 +29,12 @@ final class PageStream {
     /** The next windows that count as uncached. Only the reading thread uses it. */
     private int untestedCount;
 
+    /** A part of a window. */
+    private final byte[] copy;
+
+    private long copyOffset;
+    private int copyLength;
+
     private Window current = new Window();
     private Window next = new Window();
 
@@ -64,6 +70,7 @@ final class PageStream {
         this.speed = speed;
         this.pageSize = pageSize;
         this.pages = pages;
+        copy = new byte[Math.max(pageSize, BufferPool.COPY_BYTES)];
         requestWindow(firstPageNumber);
     }
 
@@ -77,7 +84,12 @@ final class PageStream {
         if (index + pageSize > current.byteCount) {
             return false;
         }
-        current.buffer.get(index, target, 0, pageSize);
+        if (offset < copyOffset || offset + pageSize > copyOffset + copyLength) {
+            copyOffset = offset;
+            copyLength = Math.min(copy.length, current.byteCount - index);
+            current.buffer.get(index, copy, 0, copyLength);
+        }
+        System.arraycopy(copy, (int) (offset - copyOffset), target, 0, pageSize);
         return true;
     }
 

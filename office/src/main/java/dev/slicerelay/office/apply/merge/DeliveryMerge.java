@@ -181,10 +181,11 @@ final class DeliveryMerge {
 
     /** Merges and validates the replicated tables, and returns the number of inserted minus deleted rows. */
     long mergeReplicatedTables(DatabaseEditor editor) throws IOException, SQLException {
-        validator.dropSatisfiedChecks(editor);
         long rowCountDelta = 0;
         for (ChunkConverter converter : converters.values()) {
+            validator.startProofs(converter.getMerge(), editor, space);
             rowCountDelta += converter.getMerge().mergeChanges(editor, catalog);
+            validator.finishProofs(converter.getMerge(), editor);
         }
         validator.validateReferences(editor);
         return rowCountDelta;

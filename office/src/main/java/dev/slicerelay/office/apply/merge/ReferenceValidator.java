@@ -6,23 +6,30 @@ import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
 import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
 import dev.slicerelay.sqlitefile.ChangeCursor;
+import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
+import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +46,9 @@ final class ReferenceValidator {
     private final Map<String, List<KeyReference>> references;
     private final Map<String, TableMerge> merges = new HashMap<>();
     private final List<Check> parentChecks = new ArrayList<>();
-    private final List<Check> satisfiedChecks = new ArrayList<>();
+    private final Set<TableMerge> mergedTables = new HashSet<>();
+    private final List<OpenProof> openProofs = new ArrayList<>();
+    private final Set<Check> provenChecks = Collections.newSetFromMap(new IdentityHashMap<>());
     /** The elements of {@link #childChecks} that have removed values. */
     private final List<Check> removalChecks = new ArrayList<>();
     /** Grouped by the referenced table and fields, so that one pass over the removed values serves all children. */
@@ -47,6 +56,8 @@ final class ReferenceValidator {
 
     /** The values to look up for one foreign key, in the field order of the tree at its other end. */
     private record Check(BoundReference key, EntryChanges values) {}
+
+    private record OpenProof(Check check, TreeLayout tree, ValueProof proof) {}
 
     ReferenceValidator(SqlSession session, LayoutCatalog catalog, Schema schema) {
         this.session = session;
@@ -72,47 +83,64 @@ final class ReferenceValidator {
     }
 
     /**
-     * Must precede the merges. It drops each check whose parents are all delivered or stored, which would otherwise read merged
-     * pages back from the disk. If such a stored parent is deleted, the look-up of its children finds the new ones.
+     * Precedes the merge of a table. Each check that looks up known values in it gets a {@link ValueProof}, without which it would read the
+     * merged pages back from the disk.
      */
-    void dropSatisfiedChecks(DatabaseEditor editor) throws IOException {
-        for (int index = parentChecks.size() - 1; index >= 0; index--) {
-            if (isSatisfiedBeforeMerge(parentChecks.get(index), editor)) {
-                satisfiedChecks.add(parentChecks.remove(index));
+    void startProofs(TableMerge merge, DatabaseEditor editor, SortSpace space) throws IOException {
+        for (Check check : parentChecks) {
+            TableMerge child = getMerge(check.key().reference().child());
+            if (merge.equals(merges.get(check.key().reference().parent().name()))
+                    && !child.equals(merge)
+                    && (mergedTables.contains(child) || child.isPrepared(check.values()))) {
+                startProof(check, check.key().parentTree(), false, editor, space);
+            }
+        }
+        for (List<Check> checks : childChecks.values()) {
+            for (Check check : checks) {
+                TableMerge parent = getMerge(check.key().reference().parent());
+                if (merge.equals(merges.get(check.key().reference().child().name()))
+                        && mergedTables.contains(parent)
+                        && parent.mayHaveRemovedValues(check.values())) {
+                    startProof(check, check.key().childTree(), true, editor, space);
+                }
             }
         }
     }
 
-    private boolean isSatisfiedBeforeMerge(Check check, DatabaseEditor editor) throws IOException {
-        TableMerge child =
-                requireNonNull(merges.get(check.key().reference().child().name()));
-        TableMerge parent = merges.get(check.key().reference().parent().name());
-        TreeLayout tree = check.key().parentTree();
-        if (parent == null || tree == null || check.key().childTree() == null || !child.isPrepared(check.values())) {
-            return false;
+    private TableMerge getMerge(TableName table) {
+        return requireNonNull(merges.get(table.name()));
+    }
+
+    private void startProof(
+            Check check, @Nullable TreeLayout tree, boolean isRemoval, DatabaseEditor editor, SortSpace space)
+            throws IOException {
+        ChangeSorter sorter = check.values().getSorter();
+        int fieldCount = check.key().reference().childColumns().size();
+        if (tree != null && !sorter.isEmpty() && tree.order().hasSamePrefix(sorter.getOrder(), fieldCount)) {
+            ValueProof proof = new ValueProof(
+                    openValues(check, isRemoval), !isRemoval, new ChangeSorter(space, sorter.getOrder()));
+            editor.observeLeaves(catalog.getRootPage(tree), proof);
+            openProofs.add(new OpenProof(check, tree, proof));
         }
-        ChangeCursor delivered = parent.findKeyCursor(tree);
-        if (delivered == null) {
-            return false;
-        }
-        TreeProbe stored = new TreeProbe(editor, catalog, tree);
-        boolean hasDelivered = delivered.advanceChange();
-        for (ValueCursor values = openValues(check, false); values.advanceValue(); ) {
-            hasDelivered = hasDelivered && values.seekKey(delivered, tree);
-            boolean isDelivered = hasDelivered && values.equalsKey(delivered, tree);
-            if (isDelivered ? delivered.isDelete() : !values.isContainedIn(stored)) {
-                return false;
+    }
+
+    /** Follows the merge of a table. A check whose proof fails is repeated by {@link #validateReferences}, which knows what that means. */
+    void finishProofs(TableMerge merge, DatabaseEditor editor) throws IOException {
+        editor.clearObservers();
+        mergedTables.add(merge);
+        for (OpenProof open : openProofs) {
+            if (open.proof().finishProof(new TreeProbe(editor, catalog, open.tree()))) {
+                provenChecks.add(open.check());
             }
         }
-        return true;
+        openProofs.clear();
     }
 
     /** Must follow the merges of all tables. */
     void validateReferences(DatabaseEditor editor) throws IOException, SQLException {
         for (Check check : parentChecks) {
-            ValueCursor values = openValues(check, false);
-            if (values.advanceValue()) {
-                validateAddedValues(check, values, editor);
+            if (!provenChecks.contains(check)) {
+                validateAddedValues(check, editor);
             }
         }
         for (List<Check> checks : childChecks.values()) {
@@ -132,15 +160,10 @@ final class ReferenceValidator {
     /** Extends {@link #validateReferences} to {@code changes}, to which {@code editor} has been rebased. */
     void revalidateReferences(DatabaseEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
         ConcurrentReferences concurrent = new ConcurrentReferences(catalog, changes);
-        for (List<Check> checks : List.of(parentChecks, satisfiedChecks)) {
-            for (Check check : checks) {
-                TreeLayout parentTree = check.key().parentTree();
-                if (parentTree != null && concurrent.hasRemovedKeys(parentTree)) {
-                    ValueCursor values = openValues(check, false);
-                    if (values.advanceValue()) {
-                        validateAddedValues(check, values, editor);
-                    }
-                }
+        for (Check check : parentChecks) {
+            TreeLayout parentTree = check.key().parentTree();
+            if (parentTree != null && concurrent.hasRemovedKeys(parentTree)) {
+                validateAddedValues(check, editor);
             }
         }
         for (Check check : removalChecks) {
@@ -179,7 +202,11 @@ final class ReferenceValidator {
                 isRemoval);
     }
 
-    private void validateAddedValues(Check check, ValueCursor values, DatabaseEditor editor) throws IOException {
+    private void validateAddedValues(Check check, DatabaseEditor editor) throws IOException {
+        ValueCursor values = openValues(check, false);
+        if (!values.advanceValue()) {
+            return;
+        }
         TreeProbe parents = new TreeProbe(editor, catalog, requireParentTree(check));
         do {
             if (!values.isContainedIn(parents)) {
@@ -203,7 +230,7 @@ final class ReferenceValidator {
             TreeLayout childTree = check.key().childTree();
             if (childTree == null) {
                 scanChildren(check, parents, "");
-            } else {
+            } else if (!provenChecks.contains(check)) {
                 children[keys.size()] = new TreeProbe(editor, catalog, childTree);
                 keys.add(check.key());
             }
@@ -218,7 +245,7 @@ final class ReferenceValidator {
                     throw createChildFailure(keys.get(child).reference());
                 }
             }
-        } while (values.advanceValue());
+        } while (childCount > 0 && values.advanceValue());
     }
 
     /** Another row can take over values other than the key, and an action would run nevertheless. */

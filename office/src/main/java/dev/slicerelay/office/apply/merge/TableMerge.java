@@ -101,12 +101,6 @@ final class TableMerge implements ChangeListener {
         return arrivingRows == null ? rows.getSorter() : arrivingRows.getKeys().getSorter();
     }
 
-    /** Returns the changes in the order of {@code tree}, each starting with its key, or null if that is not the key's tree. */
-    @Nullable
-    ChangeCursor findKeyCursor(TreeLayout tree) throws IOException {
-        return tree.name().equals(rows.getKeyTree().name()) ? getKeySorter().openKeyCursor() : null;
-    }
-
     TableLayout getLayout() {
         return layout;
     }

@@ -1,8 +1,10 @@
 package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.sqlitefile.ChangeCursor;
+import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
+import dev.slicerelay.sqlitefile.WrittenLeaf;
 import java.io.IOException;
 import java.util.List;
 
@@ -16,7 +18,6 @@ final class ValueCursor {
 
     private boolean isInteger;
     private long integerValue;
-    private int lastComparison;
 
     ValueCursor(ChangeCursor changes, int fieldCount, boolean isRemoval) {
         this.changes = changes;
@@ -24,7 +25,16 @@ final class ValueCursor {
         this.isRemoval = isRemoval;
     }
 
+    /** Returns a cursor over {@code copies}, to which {@link #copyValue} has added values. */
+    ValueCursor createSibling(ChangeCursor copies) {
+        return new ValueCursor(copies, fieldCount, isRemoval);
+    }
+
     boolean advanceValue() throws IOException {
+        if (isInteger && changes.tryAdvanceInteger(integerValue, isRemoval)) {
+            integerValue = changes.getFirstInteger();
+            return true;
+        }
         while (changes.advanceChange()) {
             if (changes.isDelete() != isRemoval) {
                 continue;
@@ -50,26 +60,16 @@ final class ValueCursor {
         return isInteger ? Fields.readChange(changes, entry) : entry;
     }
 
-    /** Moves {@code keys}, the changes to the table {@code tree}, past those that precede the value. Returns false at their end. */
-    boolean seekKey(ChangeCursor keys, TreeLayout tree) throws IOException {
-        if (tree.isKeyedByRowid()) {
-            return !isInteger || keys.seekRowid(integerValue);
+    void copyValue(ChangeSorter target) throws IOException {
+        if (isInteger && target.getOrder().getFieldCount() <= 2) {
+            target.addIntegerEntry(integerValue, 0, isRemoval);
+        } else {
+            target.addEntry(changes.getBytes(), changes.getOffset(), changes.getLength(), isRemoval);
         }
-        boolean hasSameOrder = changes.hasSameOrder(keys, fieldCount);
-        while ((lastComparison = hasSameOrder
-                        ? changes.comparePrefixes(keys, fieldCount)
-                        : tree.order().compareRecords(readEntry(), Fields.readChange(keys, key), fieldCount))
-                > 0) {
-            if (!keys.advanceChange()) {
-                return false;
-            }
-        }
-        return true;
     }
 
-    /** Returns whether the value is the key at which {@link #seekKey} has stopped. Only an integer can equal a rowid. */
-    boolean equalsKey(ChangeCursor keys, TreeLayout tree) throws IOException {
-        return tree.isKeyedByRowid() ? isInteger && keys.getRowid() == integerValue : lastComparison == 0;
+    WrittenLeaf.Lookup findIn(WrittenLeaf leaf) throws IOException {
+        return isInteger ? leaf.findInteger(integerValue) : leaf.findPrefix(entry, fieldCount);
     }
 
     /** Returns the value, which consists of {@code fields}, as a record in the order of {@code targetFields}. */
