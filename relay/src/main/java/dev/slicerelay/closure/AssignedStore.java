@@ -1,5 +1,9 @@
 package dev.slicerelay.closure;
 
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import dev.slicerelay.store.sets.WorkerPool;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.CaseFolding;
@@ -47,16 +51,13 @@ public final class AssignedStore extends TableStore {
     /** Starts the state in a checkpoint, where a {@link SliceStore} has the id of its definition. */
     private static final long STATE_MARKER = 0x32_65_67_64_65L;
 
-    private static final int EXEMPLAR_BITS = 14;
+    private static final int EDITED_ROWS_PER_GROUP = 1 << 17;
     private static final int LOADED_ROWS_PER_PACKING = 1 << 20;
 
     /** Removing more offices than this edits every row, instead of scanning for each office. */
     private static final int MAX_SCANNED_SLOT_COUNT = 32;
 
-    private final SetEditor editor;
-
-    /** By the hash of a set's members, a row that had them. Later rows share its set, as all prices of one list should. */
-    private final long[] exemplars = new long[1 << EXEMPLAR_BITS];
+    private final SetAssigner assigner;
 
     private volatile Definition definition;
     private volatile List<TableGraph> tables = List.of();
@@ -71,7 +72,7 @@ public final class AssignedStore extends TableStore {
 
     private AssignedStore(StoreResources resources, Schema schema) {
         super(resources);
-        editor = new SetEditor(resources.getSets());
+        assigner = new SetAssigner(resources);
         definition = createDefinition(schema);
     }
 
@@ -139,21 +140,37 @@ public final class AssignedStore extends TableStore {
         return created;
     }
 
-    /** Adds rows with distinct keys before the first commit. Each edit applies to the empty set. */
-    public void loadRows(int table, List<byte[]> images, List<SlotEdit> edits) {
+    /** Adds images with distinct keys before the first commit. Each edit applies to the empty set. */
+    public void loadRows(List<AssignedRows> parts) {
         requireState(state == State.LOADING, "loadRows");
         runWrite(() -> {
-            int firstRow = tables.get(table).index.loadRows(images);
-            SetWriter writer = new SetWriter(table);
-            for (int index = 0; index < images.size(); index++) {
-                writer.editSet(firstRow + index, edits.get(index));
-            }
-            unpackedRowCount += images.size();
+            groupByTable(parts).forEach((table, tableParts) -> {
+                List<byte[]> images = tableParts.stream()
+                        .flatMap(part -> part.values().stream())
+                        .toList();
+                int firstRow = tables.get(table).index.loadRows(images);
+                assigner.loadSets(
+                        tables,
+                        table,
+                        IntStream.range(firstRow, firstRow + images.size()).toArray(),
+                        concatenateEdits(tableParts));
+                unpackedRowCount += images.size();
+            });
             if (unpackedRowCount >= LOADED_ROWS_PER_PACKING) {
                 unpackedRowCount = 0;
                 resources.packArrays(new ReentrantLock());
             }
         });
+    }
+
+    private static Map<Integer, List<AssignedRows>> groupByTable(List<AssignedRows> parts) {
+        return parts.stream().collect(Collectors.groupingBy(AssignedRows::table, TreeMap::new, Collectors.toList()));
+    }
+
+    private static SlotEdit[] concatenateEdits(List<AssignedRows> parts) {
+        List<SlotEdit> edits = new ArrayList<>();
+        parts.forEach(part -> edits.addAll(part.edits()));
+        return edits.toArray(SlotEdit[]::new);
     }
 
     /** Ends the load. One batch then completes it, and its commit publishes the store. */
@@ -204,50 +221,67 @@ public final class AssignedStore extends TableStore {
             tables = List.copyOf(nextTables);
             definition = createDefinition(next);
             createdTables.or(replacedTables);
-            Arrays.fill(exemplars, 0);
+            assigner.clearExemplars();
         });
     }
 
-    /** Inserts or replaces rows, and edits their sets. */
-    public void upsertRows(int table, List<byte[]> images, List<SlotEdit> edits) {
-        startWrite("upsertRows");
+    /** Inserts or replaces the images, and edits the sets, each in order. Only an edit that adds no office may name a key without a row. */
+    public void writeRows(List<AssignedRows> parts) {
+        startWrite("writeRows");
         runWrite(() -> {
-            TableGraph target = tables.get(table);
-            images.forEach(image -> target.rows.queueWrite(0, null, image));
-            target.applyQueuedWrites(resources.getWorkers().getWriter().prefetcher());
-            target.rows.clearValueUpdates();
-            RowReader reader = target.createReader();
-            editKeyedRows(
-                    table,
-                    images.stream()
-                            .map(image -> RowWriter.encodeKey(target.rows.table, reader.wrap(image)))
-                            .toList(),
-                    edits);
+            Map<Integer, List<AssignedRows>> partsByTable = groupByTable(parts);
+            resources
+                    .getWorkers()
+                    .processTasks(
+                            List.copyOf(partsByTable.values()),
+                            countRows(parts),
+                            (tableParts, worker) -> writeImages(tableParts, worker.prefetcher()));
+            partsByTable.forEach((table, tableParts) ->
+                    assigner.editSets(tables, table, findRows(tableParts), concatenateEdits(tableParts)));
         });
     }
 
-    /** Edits the sets of stored rows. Only an edit that adds no office may name a key without a row. */
-    public void editRows(int table, List<byte[]> keys, List<SlotEdit> edits) {
-        startWrite("editRows");
-        runWrite(() -> editKeyedRows(table, keys, edits));
+    private static int countRows(List<AssignedRows> parts) {
+        return parts.stream().mapToInt(part -> part.values().size()).sum();
     }
 
-    private void editKeyedRows(int table, List<byte[]> keys, List<SlotEdit> edits) {
-        TableGraph target = tables.get(table);
-        SetWriter writer = new SetWriter(table);
-        for (int start = 0; start < keys.size(); start += Prefetcher.GROUP_SIZE) {
-            int[] rows = target.index.findIds(
-                    new ArrayList<>(keys.subList(start, Math.min(keys.size(), start + Prefetcher.GROUP_SIZE))));
-            writer.prefetchSets(rows);
-            for (int index = 0; index < rows.length; index++) {
-                long address = rows[index] == NOT_FOUND ? RowImages.ABSENT : target.index.getAddress(rows[index]);
-                if (address != RowImages.ABSENT) {
-                    writer.editStoredRow(rows[index], address, edits.get(start + index));
-                } else if (!edits.get(start + index).added().isEmpty()) {
-                    throw new MalformedDataException("an office gains a row of table "
-                            + target.rows.table.getDisplayName() + " that the store lacks");
-                }
+    private void writeImages(List<AssignedRows> tableParts, Prefetcher prefetcher) {
+        for (AssignedRows part : tableParts) {
+            if (part.hasImages()) {
+                TableGraph target = tables.get(part.table());
+                part.values().forEach(image -> target.rows.queueWrite(0, null, image));
+                target.applyQueuedWrites(prefetcher);
+                target.rows.clearValueUpdates();
             }
+        }
+    }
+
+    /** Returns the id of each row of {@code tableParts}, or {@link #NOT_FOUND}. */
+    private int[] findRows(List<AssignedRows> tableParts) {
+        int[] bounds = new int[tableParts.size() + 1];
+        Arrays.setAll(
+                bounds,
+                index -> index == 0
+                        ? 0
+                        : bounds[index - 1] + tableParts.get(index - 1).values().size());
+        int[] rows = new int[bounds[tableParts.size()]];
+        ParallelTasks.runTasks(
+                tableParts.size(),
+                WorkerPool.getThreadCount(rows.length),
+                (_, part) -> findRows(tableParts.get(part), rows, bounds[part]));
+        return rows;
+    }
+
+    private void findRows(AssignedRows part, int[] rows, int offset) {
+        TableGraph target = tables.get(part.table());
+        RowReader reader = target.createReader();
+        List<byte[]> values = part.values();
+        for (int start = 0; start < values.size(); start += Prefetcher.GROUP_SIZE) {
+            List<byte @Nullable []> keys = new ArrayList<>(Prefetcher.GROUP_SIZE);
+            for (byte[] value : values.subList(start, Math.min(values.size(), start + Prefetcher.GROUP_SIZE))) {
+                keys.add(part.hasImages() ? RowWriter.encodeKey(target.rows.table, reader.wrap(value)) : value);
+            }
+            System.arraycopy(target.index.findIds(keys), 0, rows, offset + start, keys.size());
         }
     }
 
@@ -309,64 +343,13 @@ public final class AssignedStore extends TableStore {
                         .forEach(slot -> new SliceScan(target.rows, getSets(), slot, -1, (row, _) -> rows.add(row))
                                 .scanRows(0, target.getRowLimit()));
             }
-            SetWriter writer = new SetWriter(table);
-            int[] buffer = new int[Prefetcher.GROUP_SIZE];
+            int[] buffer = new int[Math.min(rows.getCardinality(), EDITED_ROWS_PER_GROUP)];
             for (BatchIterator batches = rows.getBatchIterator(); batches.hasNext(); ) {
                 int[] group = Arrays.copyOf(buffer, batches.nextBatch(buffer));
-                writer.prefetchSets(group);
-                for (int row : group) {
-                    writer.editStoredRow(row, target.index.getAddress(row), edit);
-                }
+                SlotEdit[] edits = new SlotEdit[group.length];
+                Arrays.fill(edits, edit);
+                assigner.editSets(tables, table, group, edits);
             }
-        }
-    }
-
-    /** Edits sets of one table during one call of the store, in which no set is freed. */
-    private final class SetWriter {
-        private final int table;
-        private final TableGraph target;
-        private SlotEdit lastEdit = SlotEdit.CLEAR;
-        private int lastOldSet = OfficeSets.EMPTY;
-        private int lastNewSet = OfficeSets.EMPTY;
-
-        SetWriter(int table) {
-            this.table = table;
-            target = tables.get(table);
-        }
-
-        /** {@code rows} are at most {@link Prefetcher#GROUP_SIZE}. */
-        void prefetchSets(int[] rows) {
-            Prefetcher prefetcher = resources.getWorkers().getWriter().prefetcher();
-            getSets().prefetchSets(prefetcher.startAt(rows, 0, rows.length).followValues(target.rows.sliceSets));
-        }
-
-        void editStoredRow(int row, long address, SlotEdit edit) {
-            int oldSet = target.rows.getSet(row);
-            if (editSet(row, edit) != oldSet) {
-                target.changes.recordRow(row, address, oldSet);
-            }
-        }
-
-        int editSet(int row, SlotEdit edit) {
-            int oldSet = target.rows.getSet(row);
-            if (oldSet != lastOldSet || !edit.equals(lastEdit)) {
-                lastEdit = edit;
-                lastOldSet = oldSet;
-                lastNewSet = editor.applyEdit(oldSet, edit, hash -> replaceExemplar(hash, row));
-            }
-            if (lastNewSet != oldSet) {
-                resources.getSets().retainSet(lastNewSet);
-                target.rows.sliceSets.setInt(row, lastNewSet);
-                resources.getSets().releaseSet(oldSet);
-            }
-            return lastNewSet;
-        }
-
-        /** Returns the present set of the previous exemplar. */
-        private int replaceExemplar(int hash, int row) {
-            long previous = exemplars[hash >>> -EXEMPLAR_BITS];
-            exemplars[hash >>> -EXEMPLAR_BITS] = ChangeSet.packRow(table, row);
-            return tables.get((int) (previous >>> Integer.SIZE)).rows.getSet((int) previous);
         }
     }
 

@@ -18,11 +18,13 @@ public final class ChangeProjection {
     /** By kind, the entries of the last block that concern a mapped office. */
     private final long[] entries = new long[ChangeSet.MAP_COUNT];
 
-    private final int wordCount;
+    /** The mask of each target in a block. Each 64 form a matrix, whose transpose has a word of targets for each entry. Zero between calls. */
+    private final long[] masks;
 
-    /** A bitmap of targets for each entry of a block. All are empty between calls. */
-    private final long[] targetWords;
+    /** A bit for each matrix of {@link #masks} that is not zero. */
+    private final BitSet usedMatrices = new BitSet();
 
+    private final long[] entryWords;
     private int lastBlock = -1;
 
     /** Receives an entry with the targets of the offices that lose and gain its row. Nobody may modify those. */
@@ -36,8 +38,8 @@ public final class ChangeProjection {
     public ChangeProjection(ChangeSet changes, SlotMapping mapping) {
         this.changes = changes;
         this.mapping = mapping;
-        wordCount = Math.ceilDiv(mapping.getTargets().length(), Long.SIZE);
-        targetWords = new long[Math.min(changes.size(), ChangeSet.BLOCK_SIZE) * wordCount];
+        entryWords = new long[Math.ceilDiv(mapping.getTargets().length(), Long.SIZE)];
+        masks = new long[entryWords.length * Long.SIZE];
     }
 
     /** Visits the entries of the blocks in [fromBlock, toBlock) that concern a mapped office. */
@@ -75,17 +77,36 @@ public final class ChangeProjection {
             entries[kind] |= mask;
             if (targetsByEntry != null) {
                 int target = mapping.findTarget(slot);
-                int word = target / Long.SIZE;
-                for (long bits = mask; bits != 0; bits &= bits - 1) {
-                    targetWords[Long.numberOfTrailingZeros(bits) * wordCount + word] |= 1L << target;
-                }
+                masks[target] |= mask;
+                usedMatrices.set(target / Long.SIZE);
             }
         });
-        for (long bits = entries[kind] & ~common; targetsByEntry != null && bits != 0; bits &= bits - 1) {
-            int start = Long.numberOfTrailingZeros(bits) * wordCount;
-            targetsByEntry[Long.numberOfTrailingZeros(bits)] =
-                    BitSet.valueOf(LongBuffer.wrap(targetWords, start, wordCount));
-            Arrays.fill(targetWords, start, start + wordCount, 0);
+        if (targetsByEntry != null && !usedMatrices.isEmpty()) {
+            transposeMasks(entries[kind] & ~common, targetsByEntry);
         }
+    }
+
+    /** Moves {@link #masks} to the elements of {@code targetsByEntry} in {@code entryMask}. Equal neighbors share an instance. */
+    private void transposeMasks(long entryMask, BitSet[] targetsByEntry) {
+        int[] matrices = usedMatrices.stream().toArray();
+        for (int matrix : matrices) {
+            SlotMapWriter.transposeMatrix(masks, matrix * Long.SIZE);
+        }
+        BitSet targets = NO_SLOTS;
+        for (long bits = entryMask; bits != 0; bits &= bits - 1) {
+            int bit = Long.numberOfTrailingZeros(bits);
+            long difference = 0;
+            for (int matrix : matrices) {
+                difference |= entryWords[matrix] ^ masks[matrix * Long.SIZE + bit];
+                entryWords[matrix] = masks[matrix * Long.SIZE + bit];
+            }
+            targets = difference == 0 ? targets : BitSet.valueOf(entryWords);
+            targetsByEntry[bit] = targets;
+        }
+        for (int matrix : matrices) {
+            entryWords[matrix] = 0;
+            Arrays.fill(masks, matrix * Long.SIZE, (matrix + 1) * Long.SIZE, 0);
+        }
+        usedMatrices.clear();
     }
 }

@@ -1,5 +1,9 @@
 package dev.slicerelay.edge;
 
+import dev.slicerelay.closure.AssignedRows;
+import dev.slicerelay.store.memory.ParallelTasks;
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -37,6 +41,9 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
     /** The objects of a decoded row. */
     private static final int ROW_OVERHEAD_BYTES = 64;
 
+    /** A rebuild decodes and stores this many records at once. */
+    private static final int LOADED_RECORD_COUNT = 4 * ParallelTasks.MAX_THREAD_COUNT;
+
     private final DeliveryHub hub;
     private final Path spillDirectory;
 
@@ -51,6 +58,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
         final SpillBuffer storage = new SpillBuffer(spillDirectory, 0);
         final List<Supplier<FeedRecord>> rows = new ArrayList<>();
         final List<Supplier<FeedRecord>> keyChanges = new ArrayList<>();
+        final List<byte[]> loadRecords = new ArrayList<>();
         long heapBytes;
 
         StagedUpdate(FeedRecord.@Nullable Begin begin) {
@@ -120,13 +128,13 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
     }
 
     void applyRecord(byte[] bytes) {
+        if (FeedCodec.isLoad(bytes)) {
+            queueLoad(bytes);
+            return;
+        }
+        loadQueuedRows();
         switch (FeedCodec.decodeRecord(bytes, () -> openUpdate().schema)) {
             case FeedRecord.Begin begin -> beginTransfer(begin);
-            case FeedRecord.Rows rows
-            when rows.kind() == FeedRecord.RowKind.LOAD -> {
-                requireStore().loadRows(rows.table(), rows.values(), rows.edits());
-                countLoadedRows(rows.values().size());
-            }
             case FeedRecord.Rows rows ->
                 openUpdate().rows.add(openUpdate().stageRecord(rows, bytes, estimateBytes(rows)));
             case FeedRecord.KeyChanges keys ->
@@ -163,6 +171,34 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
                 advanceErasure();
             }
         }
+    }
+
+    private void queueLoad(byte[] record) {
+        StagedUpdate staged = openUpdate();
+        staged.loadRecords.add(record);
+        if (staged.loadRecords.size() == LOADED_RECORD_COUNT || record.length > 2 * FeedCodec.MAX_CHUNK_BYTES) {
+            loadQueuedRows();
+        }
+    }
+
+    private void loadQueuedRows() {
+        StagedUpdate staged = update;
+        if (staged == null || staged.loadRecords.isEmpty()) {
+            return;
+        }
+        AssignedRows[] parts = new AssignedRows[staged.loadRecords.size()];
+        ParallelTasks.runTasks(
+                parts.length,
+                index -> parts[index] =
+                        toAssignedRows(FeedCodec.decodeRecord(staged.loadRecords.get(index), () -> staged.schema)));
+        staged.loadRecords.clear();
+        requireStore().loadRows(List.of(parts));
+        Stream.of(parts).forEach(part -> countLoadedRows(part.values().size()));
+    }
+
+    private static AssignedRows toAssignedRows(FeedRecord record) {
+        FeedRecord.Rows rows = (FeedRecord.Rows) record;
+        return new AssignedRows(rows.table(), rows.kind() != FeedRecord.RowKind.KEY, rows.values(), rows.edits());
     }
 
     private static long estimateBytes(FeedRecord.Rows rows) {
@@ -217,7 +253,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
                 changeLayout(locked -> locked.changeSchema(staged.schema, begin.replacedTables()));
             }
         }
-        staged.rows.forEach(record -> writeRows((FeedRecord.Rows) record.get()));
+        writeRows(staged.rows);
         AssignedOffices previousOffices = store.getOffices();
         if (commit.offices() != null) {
             lockStore().assignOffices(commit.offices());
@@ -248,13 +284,20 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
         }
     }
 
-    private void writeRows(FeedRecord.Rows rows) {
-        if (rows.kind() == FeedRecord.RowKind.KEY) {
-            lockStore().editRows(rows.table(), rows.values(), rows.edits());
-        } else {
-            lockStore().upsertRows(rows.table(), rows.values(), rows.edits());
+    private void writeRows(List<Supplier<FeedRecord>> records) {
+        List<AssignedRows> parts = new ArrayList<>();
+        long byteCount = 0;
+        for (int index = 0; index < records.size(); index++) {
+            FeedRecord.Rows rows = (FeedRecord.Rows) records.get(index).get();
+            parts.add(toAssignedRows(rows));
+            countChanges(rows.values().size());
+            byteCount += estimateBytes(rows);
+            if (byteCount >= MAX_STAGED_HEAP_BYTES / 8 || index == records.size() - 1) {
+                lockStore().writeRows(parts);
+                parts.clear();
+                byteCount = 0;
+            }
         }
-        countChanges(rows.values().size());
     }
 
     private void setPolicy(DeliveryPolicy next) {

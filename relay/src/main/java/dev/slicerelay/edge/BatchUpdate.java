@@ -33,12 +33,16 @@ final class BatchUpdate implements Update {
     /** The head is read only if the gains justify a search of each later batch. */
     private static final int MIN_LATER_BATCH_COUNT = 8;
 
+    /** An edit that adds up to this many offices is too short to justify the search for a shared one. */
+    private static final int MAX_LISTED_GAINER_COUNT = 2;
+
     private final ParentStore parent;
     private final Scope scope;
     private final BatchWindow.Pin pin;
     private final Batch batch;
     private final ChangeSet changes;
     private final ChangeProjection projection;
+    private final BitSet missingSlots = new BitSet();
     private int nextBlock;
 
     private static final class Entry {
@@ -120,40 +124,46 @@ final class BatchUpdate implements Update {
     }
 
     private void simplifyGains(List<Entry> gains, LongSet laterRows) {
-        BitSet gainers = new BitSet();
-        gains.forEach(entry -> gainers.or(entry.gained));
-        BitSet shared = new BitSet();
         SetProjection sets = scope.getProjection();
-        int[] holderHint = {OfficeSets.EMPTY};
-        int[] listHint = {OfficeSets.EMPTY};
+        int[] setIds = parent.readSets(
+                gains.size(), gain -> gains.get(gain).table, gain -> (int) gains.get(gain).packedRow);
+        BitSet gainers = new BitSet();
+        BitSet shared = new BitSet();
+        int sharedLeaf = OfficeSets.ALL;
         for (int index = 0; index < gains.size(); index++) {
             if (index % Prefetcher.GROUP_SIZE == 0) {
-                parent.prefetchSets(
-                        index, gains.size(), gain -> gains.get(gain).table, gain -> (int) gains.get(gain).packedRow);
+                parent.prefetchSets(setIds, index);
+                gainers.clear();
+                gains.subList(index, Math.min(gains.size(), index + Prefetcher.GROUP_SIZE))
+                        .forEach(entry -> gainers.or(entry.gained));
             }
             Entry entry = gains.get(index);
             if (laterRows.contains(entry.packedRow)) {
                 continue;
             }
-            int set = parent.getStore().getSet(entry.table, (int) entry.packedRow);
+            int set = setIds[index];
             BitSet gained = entry.gained;
-            entry.needsImage = entry.needsImage
-                    && !sets.matchesAnyPart(set, part -> !part.isEmpty() && !containsAll(gained, part), holderHint);
-            BitSet candidate = shared;
-            if (!containsAll(candidate, gained)
-                    || !sets.matchesAnyPart(
-                            set, part -> part.intersects(candidate) && containsAll(part, candidate), listHint)) {
-                shared = (BitSet) sets.projectSet(set).clone();
-                shared.and(gainers);
+            entry.needsImage = entry.needsImage && !sets.matchesAnyLeaf(set, leaf -> !containsAll(gained, leaf));
+            if (sets.hasPart(set, sharedLeaf) && containsAll(shared, gained)) {
+                entry.gained = shared;
+            } else if (gained.cardinality() > MAX_LISTED_GAINER_COUNT) {
+                int leaf = sets.findLeaf(set, targets -> containsAll(targets, gained));
+                if (leaf != OfficeSets.EMPTY) {
+                    BitSet candidate = (BitSet) sets.projectSet(leaf).clone();
+                    candidate.and(gainers);
+                    shared = candidate.equals(shared) ? shared : candidate;
+                    sharedLeaf = leaf;
+                    entry.gained = shared;
+                }
             }
-            entry.gained = shared;
         }
     }
 
-    private static boolean containsAll(BitSet set, BitSet subset) {
-        BitSet missing = (BitSet) subset.clone();
-        missing.andNot(set);
-        return missing.isEmpty();
+    private boolean containsAll(BitSet set, BitSet subset) {
+        missingSlots.clear();
+        missingSlots.or(subset);
+        missingSlots.andNot(set);
+        return missingSlots.isEmpty();
     }
 
     @Override

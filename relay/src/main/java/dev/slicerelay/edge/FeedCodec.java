@@ -1,5 +1,7 @@
 package dev.slicerelay.edge;
 
+import dev.slicerelay.store.sets.SlotEdit;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -63,7 +65,9 @@ final class FeedCodec {
                 writeOptional(begin.schema(), output, value -> output.writeBytes(SchemaCodec.encodeSchema(value)));
                 output.writeBytes(begin.replacedTables().toByteArray());
             }
-            case Rows rows -> writeRows(rows, schema, output);
+            case Rows rows -> {
+                return encodeRows(rows.table(), rows.kind(), encodeValues(rows, schema), rows.edits());
+            }
             case KeyChanges keys -> {
                 output.writeByte(KEY_CHANGES);
                 output.writeList(keys.changes(), change -> KeyChange.writeChange(change, output));
@@ -143,17 +147,29 @@ final class FeedCodec {
         return new EmptyBatches(positions);
     }
 
-    private static void writeRows(Rows rows, Schema schema, ByteWriter output) {
+    private static byte[] encodeValues(Rows rows, Schema schema) {
+        return rows.values().size() == 1
+                ? rows.values().getFirst()
+                : ChunkCodec.encodeChunk(schema, rows.table(), toOperation(rows.kind()), null, rows.values())
+                        .payload();
+    }
+
+    /** Encodes a {@link Rows}. {@code values} is the image or key of a single row, and otherwise the payload of a chunk. */
+    static byte[] encodeRows(int table, RowKind kind, byte[] values, List<SlotEdit> edits) {
+        ByteWriter output = new ByteWriter();
         output.writeByte(ROWS);
-        output.writeVarint(rows.table());
-        output.writeVarint(rows.kind().ordinal());
-        output.writeVarint(rows.values().size());
-        output.writeBytes(
-                rows.values().size() == 1
-                        ? rows.values().getFirst()
-                        : ChunkCodec.encodeChunk(schema, rows.table(), toOperation(rows.kind()), null, rows.values())
-                                .payload());
-        EditCodec.writeEdits(rows.edits(), output);
+        output.writeVarint(table);
+        output.writeVarint(kind.ordinal());
+        output.writeVarint(edits.size());
+        output.writeBytes(values);
+        EditCodec.writeEdits(edits, output);
+        return output.toByteArray();
+    }
+
+    /** Returns whether {@code record} is a {@link Rows} of the kind {@link RowKind#LOAD}, without decoding its rows. */
+    static boolean isLoad(byte[] record) {
+        ByteReader input = new ByteReader(record);
+        return input.readByte() == ROWS && input.readVarint() >= 0 && input.readEnum(RowKind.values()) == RowKind.LOAD;
     }
 
     private static Rows readRows(ByteReader input, Schema schema) {
@@ -179,7 +195,7 @@ final class FeedCodec {
         return new Rows(table, kind, values, EditCodec.readEdits(input, rowCount));
     }
 
-    private static Operation toOperation(RowKind kind) {
+    static Operation toOperation(RowKind kind) {
         return kind == RowKind.KEY ? Operation.DELETE : Operation.INSERT;
     }
 

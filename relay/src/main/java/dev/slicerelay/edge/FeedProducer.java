@@ -237,7 +237,7 @@ final class FeedProducer implements AutoCloseable {
             addPauses(current.getScope());
             Position target = current.findTarget();
             if (rows.isFull() || (target != null && !rows.isEmpty())) {
-                addRecord(rows.pollRecord());
+                addBytes(rows.pollRecord());
             } else if (target == null) {
                 current.collectRows(rows);
             } else if (!addKeyChanges(current, target)) {
@@ -424,8 +424,12 @@ final class FeedProducer implements AutoCloseable {
         }
 
         private void addRecord(FeedRecord record) {
-            records.add(FeedCodec.encodeRecord(record, parent.getSchema()));
-            stepBytes += records.getLast().length;
+            addBytes(FeedCodec.encodeRecord(record, parent.getSchema()));
+        }
+
+        private void addBytes(byte[] record) {
+            records.add(record);
+            stepBytes += record.length;
         }
 
         void suspendPins() {

@@ -79,12 +79,18 @@ record ParentStore(StoreReplica.Published<?> published) {
         }
     }
 
-    /** Loads the sets of the rows at [start, start + {@link Prefetcher#GROUP_SIZE}) into the cache. Only for {@link #readHead}. */
-    void prefetchSets(int start, int rowCount, IntUnaryOperator tables, IntUnaryOperator rows) {
-        int[] sets = new int[Math.min(Prefetcher.GROUP_SIZE, rowCount - start)];
-        Arrays.setAll(
-                sets, index -> getStore().getSet(tables.applyAsInt(start + index), rows.applyAsInt(start + index)));
-        getStore().getSets().prefetchSets(new Prefetcher().startAt(sets, 0, sets.length));
+    /** Returns the sets of the rows with the indexes below {@code rowCount}. Only for {@link #readHead}. */
+    int[] readSets(int rowCount, IntUnaryOperator tables, IntUnaryOperator rows) {
+        int[] sets = new int[rowCount];
+        Arrays.setAll(sets, index -> getStore().getSet(tables.applyAsInt(index), rows.applyAsInt(index)));
+        return sets;
+    }
+
+    /** Loads the elements of {@code sets} in [start, start + {@link Prefetcher#GROUP_SIZE}) into the cache. Only for {@link #readHead}. */
+    void prefetchSets(int[] sets, int start) {
+        getStore()
+                .getSets()
+                .prefetchSets(new Prefetcher().startAt(sets, start, Math.min(sets.length, start + Prefetcher.GROUP_SIZE)));
     }
 
     /** Returns the targets of the offices that have the row, which may be {@link Slices#NOT_FOUND}. Only for {@link #readHead}. */

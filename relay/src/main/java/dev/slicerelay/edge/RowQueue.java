@@ -1,5 +1,10 @@
 package dev.slicerelay.edge;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Optional;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.ledger.plan.StoredChunkEncoder;
+
 import dev.slicerelay.edge.FeedRecord.RowKind;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.model.RowReader;
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of an update that are chosen and not yet encoded. It keeps their versions readable. One thread uses it at a time. */
 final class RowQueue implements AutoCloseable {
     private static final Comparator<QueuedRow> RECORD_ORDER =
-            Comparator.comparingInt(QueuedRow::table).thenComparing(QueuedRow::kind);
+            Comparator.comparingLong(row -> 8L * row.table + 2L * row.kind.ordinal() + (row.key == null ? 0 : 1));
 
     private final ParentStore parent;
     private final List<QueuedRow> rows = new ArrayList<>();
@@ -28,7 +33,12 @@ final class RowQueue implements AutoCloseable {
 
     /** A row without {@code key} is read at {@code address}. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record QueuedRow(int table, RowKind kind, long address, byte @Nullable [] key, SlotEdit edit) {}
+    private record QueuedRow(int table, RowKind kind, long address, byte @Nullable [] key, SlotEdit edit) {
+        /** Returns whether both rows can be in one record. */
+        boolean hasSameForm(QueuedRow other) {
+            return table == other.table && kind == other.kind && (key == null) == (other.key == null);
+        }
+    }
 
     RowQueue(ParentStore parent) {
         this.parent = parent;
@@ -60,49 +70,65 @@ final class RowQueue implements AutoCloseable {
         return encodedCount > 0 || rows.size() >= ChunkCodec.MAX_ROW_COUNT / 2;
     }
 
-    /** Removes the first rows. The queue must not be empty. */
-    FeedRecord.Rows pollRecord() {
+    /** Removes the first rows, and returns them as an encoded {@link FeedRecord.Rows}. The queue must not be empty. */
+    byte[] pollRecord() {
         QueuedRow first = rows.get(encodedCount);
-        RowImages images = parent.getLedger().getImages();
-        Table table = parent.getSchema().getTable(first.table());
-        RowReader reader = new RowReader(table.columns());
-        List<byte[]> values = new ArrayList<>();
-        List<SlotEdit> edits = new ArrayList<>();
-        for (long byteCount = 0;
-                byteCount < FeedCodec.MAX_CHUNK_BYTES
-                        && values.size() < ChunkCodec.MAX_ROW_COUNT
-                        && encodedCount < rows.size();
-                encodedCount++) {
-            if (values.size() % Prefetcher.GROUP_SIZE == 0) {
-                prefetchImages(images);
-            }
-            QueuedRow row = rows.get(encodedCount);
-            byte[] value = row.key();
-            if (RECORD_ORDER.compare(first, row) != 0
-                    || (value == null
-                            && !values.isEmpty()
-                            && row.kind() != RowKind.KEY
-                            && images.getStoredBytes(row.address()) > FeedCodec.MAX_CHUNK_BYTES)) {
-                break;
-            }
-            if (value == null) {
-                byte[] image = images.readImage(row.address());
-                value = row.kind() == RowKind.KEY ? RowWriter.encodeKey(table, reader.wrap(image)) : image;
-            }
-            values.add(value);
-            edits.add(row.edit());
-            byteCount += value.length;
+        int end = encodedCount + 1;
+        while (end < Math.min(rows.size(), encodedCount + ChunkCodec.MAX_ROW_COUNT)
+                && rows.get(end).hasSameForm(first)) {
+            end++;
         }
+        List<QueuedRow> candidates = rows.subList(encodedCount, end);
+        byte[] record = first.key() == null ? encodeStoredRows(candidates) : encodeKeys(candidates);
         if (encodedCount == rows.size()) {
             close();
         }
-        return new FeedRecord.Rows(first.table(), first.kind(), values, edits);
+        return record;
     }
 
-    private void prefetchImages(RowImages images) {
-        long[] addresses = new long[Math.min(Prefetcher.GROUP_SIZE, rows.size() - encodedCount)];
-        Arrays.setAll(addresses, index -> rows.get(encodedCount + index).address());
-        images.prefetchImages(addresses);
+    private byte[] encodeStoredRows(List<QueuedRow> candidates) {
+        QueuedRow first = candidates.getFirst();
+        RowImages images = parent.getLedger().getImages();
+        long[] addresses = new long[candidates.size()];
+        Arrays.setAll(addresses, index -> candidates.get(index).address());
+        Optional<Message.Chunk> chunk = addresses.length == 1
+                ? Optional.empty()
+                : StoredChunkEncoder.encodeChunk(
+                        parent.getSchema(),
+                        first.table(),
+                        FeedCodec.toOperation(first.kind()),
+                        images,
+                        addresses,
+                        FeedCodec.MAX_CHUNK_BYTES);
+        if (chunk.isPresent() && chunk.get().rowCount() > 1) {
+            return FeedCodec.encodeRows(
+                    first.table(),
+                    first.kind(),
+                    chunk.get().payload(),
+                    takeEdits(chunk.get().rowCount()));
+        }
+        byte[] value = first.kind() == RowKind.KEY
+                ? parent.readKey(first.table(), first.address())
+                : images.readImage(first.address());
+        return FeedCodec.encodeRows(first.table(), first.kind(), value, takeEdits(1));
+    }
+
+    private byte[] encodeKeys(List<QueuedRow> candidates) {
+        List<byte[]> keys = new ArrayList<>();
+        for (long byteCount = 0; byteCount < FeedCodec.MAX_CHUNK_BYTES && keys.size() < candidates.size(); ) {
+            keys.add(requireNonNull(candidates.get(keys.size()).key()));
+            byteCount += keys.getLast().length;
+        }
+        int table = candidates.getFirst().table();
+        return FeedCodec.encodeRecord(
+                new FeedRecord.Rows(table, RowKind.KEY, keys, takeEdits(keys.size())), parent.getSchema());
+    }
+
+    private List<SlotEdit> takeEdits(int rowCount) {
+        List<SlotEdit> edits = new ArrayList<>(rowCount);
+        rows.subList(encodedCount, encodedCount + rowCount).forEach(row -> edits.add(row.edit()));
+        encodedCount += rowCount;
+        return edits;
     }
 
     /** Empties the queue, which stays usable. */

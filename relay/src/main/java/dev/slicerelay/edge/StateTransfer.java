@@ -219,12 +219,10 @@ final class StateTransfer implements Update {
         int fromRow = scan.nextRow;
         int toRow = fromRow + Math.min(RANGE_ROW_COUNT, Integer.MAX_VALUE - fromRow);
         scan.nextRow = toRow;
-        SlotMapping mapping = scope.getMapping();
         if (scan.targets.cardinality() <= MAX_SINGLY_SCANNED_COUNT) {
-            mapping.getSlots().stream()
-                    .filter(slot -> scan.targets.get(mapping.findTarget(slot)))
-                    .forEach(slot ->
-                            parent.getStore().scanRows(scan.table, fromRow, toRow, slot, scan.changedAfter, consumer));
+            for (int slot : listSingleSlots(scan)) {
+                parent.getStore().scanRows(scan.table, fromRow, toRow, slot, scan.changedAfter, consumer);
+            }
         } else {
             parent.getStore()
                     .scanSets(
@@ -255,30 +253,53 @@ final class StateTransfer implements Update {
         scans.stream()
                 .filter(other -> other.tables.get(scan.table))
                 .forEach(other -> settledTargets.andNot(other.targets));
-        boolean addsAllTargets = scan.targets.equals(scope.getMapping().getTargets());
         RoaringBitmap stepRows = scan.rangeRows.limit(ChunkCodec.MAX_ROW_COUNT);
         scan.rangeRows = RoaringBitmap.andNot(scan.rangeRows, stepRows);
         int[] ids = stepRows.toArray();
+        int[] sets = parent.readSets(ids.length, _ -> scan.table, index -> ids[index]);
+        int[] singleSlots = listSingleSlots(scan);
+        SlotEdit edit = SlotEdit.CLEAR;
+        RowKind kind = RowKind.LOAD;
         for (int index = 0; index < ids.length; index++) {
             if (index % Prefetcher.GROUP_SIZE == 0) {
-                parent.prefetchSets(index, ids.length, _ -> scan.table, other -> ids[other]);
+                parent.prefetchSets(sets, index);
             }
-            int row = ids[index];
-            BitSet holders = parent.projectRow(scope.getProjection(), scan.table, row);
-            if (holders.intersects(scan.targets) && !dirtyRows.containsRow(scan.table, row)) {
-                BitSet added = holders;
-                if (!addsAllTargets) {
-                    added = (BitSet) holders.clone();
-                    added.and(scan.targets);
-                }
-                RowKind kind = holders.intersects(settledTargets) ? RowKind.KEY : RowKind.IMAGE;
-                rows.addRow(
-                        scan.table,
-                        scan.isLoad ? RowKind.LOAD : kind,
-                        parent.getStore().getAddress(scan.table, row),
-                        SlotEdit.addSlots(added));
+            int set = sets[index];
+            if (index == 0 || set != sets[index - 1]) {
+                edit = SlotEdit.addSlots(findAddedTargets(set, scan, singleSlots));
+                kind = scan.isLoad
+                        ? RowKind.LOAD
+                        : !settledTargets.isEmpty() && scope.getProjection().matchesAnyLeaf(set, settledTargets::intersects)
+                                ? RowKind.KEY
+                                : RowKind.IMAGE;
+            }
+            if (!edit.added().isEmpty() && !dirtyRows.containsRow(scan.table, ids[index])) {
+                rows.addRow(scan.table, kind, parent.getStore().getAddress(scan.table, ids[index]), edit);
             }
         }
+    }
+
+    /** Returns the parent's slots of the offices of {@code scan} if it scans for each one, and otherwise none. */
+    private int[] listSingleSlots(Scan scan) {
+        SlotMapping mapping = scope.getMapping();
+        return scan.targets.cardinality() > MAX_SINGLY_SCANNED_COUNT
+                ? new int[0]
+                : mapping.getSlots().stream()
+                        .filter(slot -> scan.targets.get(mapping.findTarget(slot)))
+                        .toArray();
+    }
+
+    private BitSet findAddedTargets(int set, Scan scan, int[] singleSlots) {
+        BitSet targets = new BitSet();
+        if (singleSlots.length > 0) {
+            for (int slot : singleSlots) {
+                targets.set(scope.getMapping().findTarget(slot), parent.getStore().getSets().containsOffice(set, slot));
+            }
+        } else {
+            targets.or(scope.getProjection().projectSet(set));
+            targets.and(scan.targets);
+        }
+        return targets;
     }
 
     @Override

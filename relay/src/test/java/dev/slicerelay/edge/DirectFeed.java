@@ -49,10 +49,11 @@ public final class DirectFeed implements AutoCloseable {
     private long receivedBytes;
     private long parentNanos;
     private long edgeNanos;
+    private long backgroundNanos;
 
     public DirectFeed(Path directory) {
-        parent = new Replica(directory.resolve("parent"), createHub(), createOptions(), Duration.ofDays(1));
-        edge = new AssignedReplica(directory.resolve("edge"), createHub(), createOptions(), Duration.ofDays(1));
+        parent = new Replica(directory.resolve("parent"), createHub(), createOptions(Runnable::run), Duration.ofDays(1));
+        edge = new AssignedReplica(directory.resolve("edge"), createHub(), createOptions(task -> backgroundNanos += measureNanos(task)), Duration.ofDays(1));
         edgeHub = new EdgeHub(
                 parent,
                 () -> clockNanos,
@@ -67,7 +68,7 @@ public final class DirectFeed implements AutoCloseable {
         return System.nanoTime() - startNanos;
     }
 
-    private LedgerOptions createOptions() {
+    private LedgerOptions createOptions(Executor fileExecutor) {
         return new LedgerOptions(
                 Duration.ofSeconds(45),
                 Duration.ofDays(1),
@@ -76,7 +77,7 @@ public final class DirectFeed implements AutoCloseable {
                 128 << 10,
                 0,
                 2L << 30,
-                Runnable::run,
+                fileExecutor,
                 new SplittableRandom(1),
                 () -> clockNanos);
     }
@@ -215,8 +216,14 @@ public final class DirectFeed implements AutoCloseable {
         return parentNanos;
     }
 
+    /** Returns the time of the edge's writer, without {@link #getBackgroundNanos}. */
     public long getEdgeNanos() {
-        return edgeNanos;
+        return edgeNanos - backgroundNanos;
+    }
+
+    /** Returns the time of the edge's membership log and compaction, for which a running edge has other threads. */
+    public long getBackgroundNanos() {
+        return backgroundNanos;
     }
 
     @Override

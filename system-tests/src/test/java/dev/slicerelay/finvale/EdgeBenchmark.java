@@ -157,14 +157,16 @@ public final class EdgeBenchmark {
         long receivedBytes = feed.getReceivedBytes();
         long parentNanos = feed.getParentNanos();
         long edgeNanos = feed.getEdgeNanos();
+        long backgroundNanos = feed.getBackgroundNanos();
         phase.run();
         feed.awaitEdge();
         System.out.printf(
                 Locale.ROOT,
-                "%s: %,d bytes, parent %.3f s, edge %.3f s%n",
+                "%s: %,d bytes, parent %.3f s, edge %.3f s and %.3f s in the background%n",
                 name,
                 feed.getReceivedBytes() - receivedBytes,
                 (feed.getParentNanos() - parentNanos) / 1e9,
-                (feed.getEdgeNanos() - edgeNanos) / 1e9);
+                (feed.getEdgeNanos() - edgeNanos) / 1e9,
+(feed.getBackgroundNanos() - backgroundNanos) / 1e9);
     }
 }

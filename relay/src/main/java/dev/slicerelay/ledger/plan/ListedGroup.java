@@ -75,6 +75,6 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
             return Optional.empty();
         }
         long[] addresses = readAddresses(firstRow, Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT));
-        return StoredChunkEncoder.encodeChunk(schema.getTable(table), images, this, addresses, maxBytes);
+        return StoredChunkEncoder.encodeChunk(schema, table, operation, images, addresses, maxBytes);
     }
 }

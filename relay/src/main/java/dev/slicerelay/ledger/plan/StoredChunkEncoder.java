@@ -1,5 +1,9 @@
 package dev.slicerelay.ledger.plan;
 
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.Operation;
+import java.util.stream.IntStream;
+
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.ChunkCodec;
@@ -18,7 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Encodes one chunk of inserts or deletes from stored versions. It copies packed rows column by column, and builds no image of them. */
-final class StoredChunkEncoder {
+public final class StoredChunkEncoder {
     /** A builder is several times as large as a chunk, so allocating one for each would flush the processor's caches. */
     private static final Deque<RowColumns.Builder> IDLE_BUILDERS = new ConcurrentLinkedDeque<>();
 
@@ -26,6 +30,7 @@ final class StoredChunkEncoder {
     private static final int MAX_IDLE_BUILDER_BYTES = 4 << 20;
 
     private final Table table;
+    private final int[] copiedColumns;
     private final RowImages images;
     private final RowCursor cursor;
     private final long[] addresses;
@@ -34,8 +39,9 @@ final class StoredChunkEncoder {
     private int rowCount;
     private long remainingBytes;
 
-    private StoredChunkEncoder(Table table, RowImages images, long[] addresses, int maxBytes) {
+    private StoredChunkEncoder(Table table, Operation operation, RowImages images, long[] addresses, int maxBytes) {
         this.table = table;
+        copiedColumns = operation == Operation.DELETE ? table.keyColumns().stream().mapToInt(Integer::intValue).toArray() : IntStream.range(0, table.columns().size()).toArray();
         this.images = images;
         this.addresses = addresses;
         cursor = new RowCursor(images, table.columns());
@@ -48,21 +54,22 @@ final class StoredChunkEncoder {
      * Encodes the first versions at {@code addresses}, until they reach about {@code maxBytes} or a row that is sent alone. Returns
      * nothing if the first is such a row.
      */
-    static Optional<Message.Chunk> encodeChunk(
-            Table table, RowImages images, RowGroup group, long[] addresses, int maxBytes) {
+    public static Optional<Message.Chunk> encodeChunk(
+            Schema schema, int tableIndex, Operation operation, RowImages images, long[] addresses, int maxBytes) {
+        Table table = schema.getTable(tableIndex);
         // A buffer for all rows would be mostly unused if they are wide.
         int maxRowCount = Math.min(
                 addresses.length,
                 Math.max(PackedBlock.MAX_ROW_COUNT, maxBytes / table.columns().size()));
         StoredChunkEncoder encoder =
-                new StoredChunkEncoder(table, images, Arrays.copyOf(addresses, maxRowCount), maxBytes);
+                new StoredChunkEncoder(table, operation, images, Arrays.copyOf(addresses, maxRowCount), maxBytes);
         encoder.gatherRows(maxBytes);
         Optional<Message.Chunk> chunk = encoder.rowCount == 0
                 ? Optional.empty()
                 : Optional.of(ChunkCodec.encodeSelections(
                         table,
-                        group.table(),
-                        group.operation(),
+                        tableIndex,
+                        operation,
                         null,
                         List.of(encoder.columns.selectFirstRows(encoder.rowCount))));
         if (encoder.columns.getByteCount() <= MAX_IDLE_BUILDER_BYTES) {
@@ -99,7 +106,7 @@ final class StoredChunkEncoder {
         long maxCount = Math.min(addresses.length - rowCount, Math.ceilDiv(remainingBytes, block.getMaxImageLength()));
         int count = RowCursor.findRanks(block, addresses, rowCount, rowCount + (int) maxCount, ranks);
         remainingBytes -= (long) count * block.getMaxImageLength();
-        for (int index = 0; index < table.columns().size(); index++) {
+        for (int index : copiedColumns) {
             PackedColumn column = block.getColumn(index);
             if (table.columns().get(index).kind().isLong()) {
                 column.copyLongs(ranks, count, columns.getValues(), columns.getValueIndex(index, rowCount));

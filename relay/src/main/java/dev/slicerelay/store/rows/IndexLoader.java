@@ -1,5 +1,7 @@
 package dev.slicerelay.store.rows;
 
+import dev.slicerelay.store.memory.ParallelTasks;
+
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
@@ -9,6 +11,8 @@ import java.util.List;
 
 /** Fills an empty {@link KeyIndex} with the rows of a table. The keys wait in temporary memory until their range is known. */
 final class IndexLoader implements AutoCloseable {
+    private static final int ROWS_PER_TASK = 8192;
+
     private final Table table;
     private final BlockLoader blocks;
     private final boolean hasIntegerKey;
@@ -38,7 +42,10 @@ final class IndexLoader implements AutoCloseable {
                     : reader.isNull(keyColumn) ? KeyMap.NOT_INTEGER : KeyMap.toInteger(reader.getLong(keyColumn));
         }
         int firstId = addCodes(codes);
-        blocks.addRows(firstId, images);
+        ParallelTasks.runTasks(Math.ceilDiv(codes.length, ROWS_PER_TASK), task -> {
+            int start = task * ROWS_PER_TASK;
+            blocks.addRows(firstId + start, images.subList(start, Math.min(codes.length, start + ROWS_PER_TASK)));
+        });
         return firstId;
     }
 

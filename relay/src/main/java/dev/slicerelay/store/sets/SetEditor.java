@@ -2,7 +2,7 @@ package dev.slicerelay.store.sets;
 
 import java.util.function.IntUnaryOperator;
 
-/** Applies {@link SlotEdit}s to stored sets other than {@link OfficeSets#ALL}, on the writer thread. */
+/** Applies {@link SlotEdit}s to stored sets other than {@link OfficeSets#ALL}, on the thread of one {@link Worker}. */
 public final class SetEditor {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -13,18 +13,14 @@ public final class SetEditor {
     private long[] removed = {};
     private long[] added = {};
 
-    public SetEditor(SetStore sets) {
+    /** The slot limit of {@code sets} must include every slot that an edit adds. */
+    public SetEditor(SetStore sets, Worker worker) {
         this.sets = sets;
-        interner = new SetInterner(sets);
+        interner = worker.union().getInterner();
     }
 
-    /**
-     * Returns {@code set} after {@code edit}. The caller must retain a result other than {@code set}.
-     *
-     * @param candidates gives, for a hash of the result's members, a retained set that may have them
-     */
-    public int applyEdit(int set, SlotEdit edit, IntUnaryOperator candidates) {
-        sets.setSlotLimit(edit.added().length());
+    /** Computes the members of {@code set} after {@code edit}, and returns their hash, or 0 if they are fewer than two. */
+    public int applyEdit(int set, SlotEdit edit) {
         words = sets.clearBitmap(words);
         if (!edit.replaces()) {
             sets.addWords(set, words);
@@ -47,7 +43,11 @@ public final class SetEditor {
             hash = Long.rotateLeft(hash, 29) + word * HASH_MULTIPLIER;
             memberCount += Long.bitCount(word);
         }
-        return interner.internBitmap(
-                words, set, memberCount > 1 ? candidates.applyAsInt(Long.hashCode(hash * HASH_MULTIPLIER)) : set);
+        return memberCount > 1 ? Long.hashCode(hash * HASH_MULTIPLIER) : 0;
+    }
+
+    /** Returns a set with the members of the last edit: {@code oldSet} or {@code candidate} if it has them. The caller must retain a new one. */
+    public int internResult(int oldSet, int candidate) {
+        return interner.internBitmap(words, oldSet, candidate);
     }
 }

@@ -13,12 +13,48 @@ public final class SlotMapping {
     private final BitSet targets = new BitSet();
     private final long[] slotWords;
 
+    /** For each word of {@link #slotWords} whose slots have consecutive targets, the first of those, and otherwise {@link #UNMAPPED}. */
+    private final int[] firstTargets;
+
     public SlotMapping(Map<Integer, Integer> targetsBySlot) {
         targetsBySlot.keySet().forEach(slots::set);
         targetsBySlot.values().forEach(targets::set);
         slotWords = slots.toLongArray();
         this.targetsBySlot = new int[slots.length()];
         Arrays.setAll(this.targetsBySlot, slot -> targetsBySlot.getOrDefault(slot, UNMAPPED));
+        firstTargets = new int[slotWords.length];
+        Arrays.setAll(firstTargets, this::findFirstTarget);
+    }
+
+    private int findFirstTarget(int wordIndex) {
+        int firstTarget = findTarget(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(slotWords[wordIndex]));
+        int expected = firstTarget;
+        for (long word = slotWords[wordIndex]; word != 0; word &= word - 1) {
+            if (findTarget(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word)) != expected++) {
+                return UNMAPPED;
+            }
+        }
+        return firstTarget;
+    }
+
+    /** Returns the targets of the slots in {@code words}, which are at least as many as {@link #getSlotWords}. */
+    BitSet mapSlots(long[] words) {
+        long[] targetWords = new long[targets.length() / Long.SIZE + 2];
+        for (int index = 0; index < slotWords.length; index++) {
+            long word = words[index] & slotWords[index];
+            int firstTarget = firstTargets[index];
+            if (word != 0 && firstTarget != UNMAPPED) {
+                long bits = Long.compress(word, slotWords[index]);
+                targetWords[firstTarget / Long.SIZE] |= bits << firstTarget;
+                targetWords[firstTarget / Long.SIZE + 1] |= bits >>> 1 >>> ~firstTarget;
+                continue;
+            }
+            for (; word != 0; word &= word - 1) {
+                int target = targetsBySlot[index * Long.SIZE + Long.numberOfTrailingZeros(word)];
+                targetWords[target / Long.SIZE] |= 1L << target;
+            }
+        }
+        return BitSet.valueOf(targetWords);
     }
 
     /** Returns the target of {@code slot}, or {@link #UNMAPPED}. */
