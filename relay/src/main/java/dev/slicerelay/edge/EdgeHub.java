@@ -34,11 +34,11 @@ public final class EdgeHub {
     /**
      * Starts the feed of an authenticated edge, on the thread that owns {@code link}. The listener takes only {@link FeedMessage}s.
      *
-     * @param officeIds supplies the edge's offices on any thread, as the same immutable instance while they are unchanged. They must
+     * @param offices supplies the edge's offices on any thread, as the same immutable instance while they are unchanged. They must
      *     reflect each batch before it is published.
      */
-    public Link.Listener openSession(String edgeName, Supplier<Set<String>> officeIds, Link link) {
-        EdgeSession session = new EdgeSession(this, edgeName, officeIds, link);
+    public Link.Listener openSession(String edgeName, Supplier<EdgeOffices> offices, Link link) {
+        EdgeSession session = new EdgeSession(this, edgeName, offices, link);
         sessions.add(session);
         return session;
     }

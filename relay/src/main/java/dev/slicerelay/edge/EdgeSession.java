@@ -29,7 +29,7 @@ final class EdgeSession implements Link.Listener {
     final String edgeName;
 
     private final EdgeHub hub;
-    private final Supplier<Set<String>> officeIds;
+    private final Supplier<EdgeOffices> offices;
     private final Link link;
     private final AtomicBoolean isStepRequested = new AtomicBoolean();
 
@@ -44,10 +44,10 @@ final class EdgeSession implements Link.Listener {
     private boolean hasWork;
     private volatile boolean isClosed;
 
-    EdgeSession(EdgeHub hub, String edgeName, Supplier<Set<String>> officeIds, Link link) {
+    EdgeSession(EdgeHub hub, String edgeName, Supplier<EdgeOffices> offices, Link link) {
         this.hub = hub;
         this.edgeName = edgeName;
-        this.officeIds = officeIds;
+        this.offices = offices;
         this.link = link;
     }
 
@@ -58,7 +58,7 @@ final class EdgeSession implements Link.Listener {
 
     /** A parent may have thousands of edges for one office each, so only their polls start their steps. Any thread may call it. */
     void requestStep() {
-        if (!isClosed && officeIds.get().size() > 1 && !isStepRequested.getAndSet(true)) {
+        if (!isClosed && offices.get().getIds().size() > 1 && !isStepRequested.getAndSet(true)) {
             link.execute(() -> {
                 isStepRequested.set(false);
                 hasWork = true;
@@ -106,7 +106,7 @@ final class EdgeSession implements Link.Listener {
 
     private void startStream(Optional<FeedStream> previous, long consumedBytes, Subscription subscription) {
         boolean continues = previous.isPresent()
-                && previous.get().producer.canContinue(officeIds)
+                && previous.get().producer.canContinue(offices)
                 && previous.get().tryRewind(consumedBytes);
         if (!continues) {
             previous.ifPresent(FeedStream::close);
@@ -116,7 +116,7 @@ final class EdgeSession implements Link.Listener {
             started.close();
             return;
         }
-        started.producer.setOfficeIds(officeIds);
+        started.producer.setOffices(offices);
         stream = started;
         streamId = started.id;
         link.send(new FeedMessage.StreamStart(started.id));

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * {@link StateTransfer}. One thread uses it at a time, and any thread may call {@link #addPoll}.
  *
  * <p>The edge's offices are read after each batch or state that is sent for them. They already reflect it then, so an edge gets
- * nothing that was committed after its office left.
+ * nothing that was committed after its office left. It gets no state or batch of an office from before its join horizon either.
  */
 final class FeedProducer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedProducer.class);
@@ -67,7 +67,7 @@ final class FeedProducer implements AutoCloseable {
 
     private final List<byte[]> records = new ArrayList<>();
     private long stepBytes;
-    private Supplier<Set<String>> officeIds = Set::of;
+    private Supplier<EdgeOffices> offices = () -> EdgeOffices.NONE;
 
     /** Null until the parent has judged the subscription. */
     private @Nullable SchemaStream stream;
@@ -95,13 +95,13 @@ final class FeedProducer implements AutoCloseable {
     }
 
     /** Each connection has its own supplier. No step may be running. */
-    void setOfficeIds(Supplier<Set<String>> supplier) {
-        officeIds = supplier;
+    void setOffices(Supplier<EdgeOffices> supplier) {
+        offices = supplier;
     }
 
     /** The previous supplier may have missed a change, during the step that ran when its connection ended. */
-    boolean canContinue(Supplier<Set<String>> supplier) {
-        return !isStoreClosed() && officeIds.get().equals(supplier.get());
+    boolean canContinue(Supplier<EdgeOffices> supplier) {
+        return !isStoreClosed() && offices.get().equals(supplier.get());
     }
 
     boolean isInUpdate() {
@@ -158,7 +158,7 @@ final class FeedProducer implements AutoCloseable {
             return false;
         }
         boolean isCompact =
-                subscription.offices().getSlotLimit() <= 2 * officeIds.get().size() + MAX_SPARE_SLOT_COUNT;
+                subscription.offices().getSlotLimit() <= 2 * offices.get().getIds().size() + MAX_SPARE_SLOT_COUNT;
         Subscription usable = isInHistory && isCompact ? subscription : Subscription.EMPTY;
         stream = new SchemaStream(
                 published,
@@ -273,7 +273,7 @@ final class FeedProducer implements AutoCloseable {
             DeliveryPolicy latest = parent.findPolicy(Long.MAX_VALUE);
             DeliveryPolicy policy = parent.findPolicy(edge.position().horizon());
             Scope scope = edge.scope();
-            if (policy == null || !scope.matchesOffices(officeIds.get())) {
+            if (policy == null || !hasCurrentOffices(scope)) {
                 throw new ParentStore.ObsoleteUpdateException("the edge's offices have changed");
             }
             latestPolicy = latest;
@@ -286,6 +286,14 @@ final class FeedProducer implements AutoCloseable {
                 update = new BatchUpdate(parent, scope, start, next);
             }
             return next != null;
+        }
+
+        /** An office that has left and returned since the edge's position is no longer the edge's, and joins like a new one. */
+        private boolean hasCurrentOffices(Scope scope) {
+            long headHorizon = parent.getLedger().getHead().horizon();
+            EdgeOffices members = offices.get();
+            return scope.matchesOffices(members.listIdsAt(edge.position().horizon()))
+                    && scope.matchesOffices(members.listIdsAt(headHorizon));
         }
 
         /** Sends the batches after {@code start} that have {@code policy} and do not concern the edge, or returns false if there is none. */
@@ -342,7 +350,7 @@ final class FeedProducer implements AutoCloseable {
 
         private boolean tryBeginTransfer(EdgeState from) {
             StateTransfer transfer =
-                    new StateTransfer(parent, () -> officeIds.get(), from.scope(), from.position(), lostKeys);
+                    new StateTransfer(parent, () -> offices.get(), from.scope(), from.position(), lostKeys);
             update = transfer;
             if (!transfer.tryStart()) {
                 close();

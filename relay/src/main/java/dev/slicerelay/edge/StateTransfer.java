@@ -43,7 +43,7 @@ final class StateTransfer implements Update {
     private static final int MAX_SINGLY_SCANNED_COUNT = 8;
 
     private final ParentStore parent;
-    private final Supplier<Set<String>> officeIds;
+    private final Supplier<EdgeOffices> offices;
     private final Position from;
     private final BitSet allTables = new BitSet();
     private final BitSet replacedTables;
@@ -82,9 +82,9 @@ final class StateTransfer implements Update {
 
     /** Prepares a transfer to an edge that has {@code edgeScope} at {@code from}, or nothing at {@link Position#NONE}. */
     StateTransfer(
-            ParentStore parent, Supplier<Set<String>> officeIds, Scope edgeScope, Position from, LostKeys lostKeys) {
+            ParentStore parent, Supplier<EdgeOffices> offices, Scope edgeScope, Position from, LostKeys lostKeys) {
         this.parent = parent;
-        this.officeIds = officeIds;
+        this.offices = offices;
         this.from = from;
         dirtyRows = new DirtyRows(parent, lostKeys);
         scope = edgeScope;
@@ -120,11 +120,11 @@ final class StateTransfer implements Update {
         parent.checkSchema();
         ScopeHistory history = parent.getLedger()
                 .openScopeHistory(fromHorizon, pin.getPosition().horizon());
-        retainOffices(new BitSet());
+        retainOffices(fromHorizon, new BitSet());
         if (!history.scanMoves(new BitSet(), (_, _, _) -> {})) {
             return false;
         }
-        retainOffices(history.findToggledSlots(scope.getMapping().getSlots()));
+        retainOffices(fromHorizon, history.findToggledSlots(scope.getMapping().getSlots()));
         scans.addFirst(new Scan(tables, scope.getMapping().getTargets(), fromHorizon, false));
         return history.scanMoves(scope.getMapping().getSlots(), (table, rows, keys) -> {
             if (tables.get(table)) {
@@ -174,18 +174,19 @@ final class StateTransfer implements Update {
                 batch = requireNonNull(batch.getNext());
                 IntStream.of(batch.getChanges().getToggledSlots()).forEach(toggledSlots::set);
             }
-            retainOffices(toggledSlots);
+            retainOffices(previous.getPosition().horizon(), toggledSlots);
             batches.forEach(batch -> dirtyRows.addBatch(batch.getChanges(), scope));
         }
     }
 
-    private void retainOffices(BitSet toggledSlots) {
-        scope = scope.retainOffices(officeIds.get(), toggledSlots);
+    /** Must precede each read of the changes after {@code fromHorizon}. */
+    private void retainOffices(long fromHorizon, BitSet toggledSlots) {
+        scope = scope.retainOffices(offices.get().listIdsAt(fromHorizon), toggledSlots);
     }
 
     /** Returns the edge's slots of the offices that have joined. */
     private BitSet addOffices() {
-        Set<String> ids = officeIds.get();
+        Set<String> ids = offices.get().listIdsAt(pin.getPosition().horizon());
         Scope previous = scope.retainOffices(ids, new BitSet());
         scope = previous.addOffices(ids);
         BitSet joinedTargets = new BitSet();

@@ -1,9 +1,10 @@
 package dev.slicerelay.security;
 
+import java.util.Map;
+
 import dev.slicerelay.protocol.TokenClaim;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -32,8 +33,8 @@ public interface AccessControl {
     /** Returns the credentials of an office and its edges, or of {@link #REGION_EDGES}. */
     List<PublicCredential> listCredentials(String officeId);
 
-    /** Returns the offices whose region has {@code regionId}. */
-    Set<String> listRegionOffices(String regionId);
+    /** Returns the offices whose region has {@code regionId}, each with the horizon since which it has been there. */
+    Map<String, Long> listRegionOffices(String regionId);
 
     /** Returns the credential that {@code claim} names, if this node admits it. The caller checks the proof. */
     Optional<PublicCredential> findCredential(TokenClaim claim);

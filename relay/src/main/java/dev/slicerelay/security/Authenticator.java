@@ -1,5 +1,7 @@
 package dev.slicerelay.security;
 
+import java.util.Map;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.control.ControlEntry;
@@ -66,7 +68,7 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
                 .filter(entry -> entry.officeId() == null && CredentialIndex.isEdgeRevocation(entry))
                 .forEach(entry -> officeIds.addAll(index.listRegionOffices(entry.parseValue(StoredToken.class)
                         .describeHolder(entry.key(), null)
-                        .regionId())));
+                        .regionId()).keySet()));
         if (changed.stream().anyMatch(entry -> entry.hasKind(ControlEntry.CERTIFICATE))) {
             notifyListeners(_ -> true);
         } else if (!officeIds.isEmpty()) {
@@ -136,7 +138,7 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
     }
 
     @Override
-    public Set<String> listRegionOffices(String regionId) {
+    public Map<String, Long> listRegionOffices(String regionId) {
         return index.listRegionOffices(regionId);
     }
 

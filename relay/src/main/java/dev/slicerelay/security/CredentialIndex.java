@@ -27,7 +27,7 @@ final class CredentialIndex {
     private final Map<String, List<ControlEntry>> entriesByOffice = new HashMap<>();
     private final Map<String, ControlEntry> sharedEntries = new HashMap<>();
     private final Map<String, String> regionIdsByOffice = new HashMap<>();
-    private final Map<String, Set<String>> officesByRegion = new HashMap<>();
+    private final Map<String, Map<String, Long>> officesByRegion = new HashMap<>();
     private Map<String, List<String>> revokedKeysByRegion = Map.of();
     private boolean hasRegionEdge;
     private volatile @Nullable SecuritySettings settings;
@@ -47,7 +47,7 @@ final class CredentialIndex {
         for (ControlEntry entry : removed) {
             sharedEntries.remove(entry.key());
             if (entry.hasKind(ControlEntry.OFFICE)) {
-                setRegion(requireNonNull(entry.officeId()), "");
+                setRegion(requireNonNull(entry.officeId()), "", 0);
             }
             entriesByOffice.computeIfPresent(findOfficeId(entry), (_, entries) -> {
                 entries.removeIf(other -> other.key().equals(entry.key()));
@@ -58,9 +58,8 @@ final class CredentialIndex {
             String officeId = findOfficeId(entry);
             // The text test spares an installation without regions the parsing.
             if (entry.hasKind(ControlEntry.OFFICE) && entry.value().contains("regionId")) {
-                setRegion(
-                        requireNonNull(officeId),
-                        entry.parseValue(OfficeIdentity.class).regionId());
+                OfficeIdentity office = entry.parseValue(OfficeIdentity.class);
+                setRegion(requireNonNull(officeId), office.regionId(), office.regionHorizon());
             }
             if (officeId != null) {
                 entriesByOffice
@@ -95,8 +94,8 @@ final class CredentialIndex {
                 && entry.parseValue(StoredToken.class).edge() != null;
     }
 
-    synchronized Set<String> listRegionOffices(String regionId) {
-        return Set.copyOf(officesByRegion.getOrDefault(regionId, Set.of()));
+    synchronized Map<String, Long> listRegionOffices(String regionId) {
+        return Map.copyOf(officesByRegion.getOrDefault(regionId, Map.of()));
     }
 
     synchronized Edges findEdges(String officeId) {
@@ -124,14 +123,14 @@ final class CredentialIndex {
                 .toList();
     }
 
-    private void setRegion(String officeId, String regionId) {
+    private void setRegion(String officeId, String regionId, long joinHorizon) {
         officesByRegion.computeIfPresent(regionIdsByOffice.remove(officeId), (_, officeIds) -> {
             officeIds.remove(officeId);
             return officeIds.isEmpty() ? null : officeIds;
         });
         if (!regionId.isEmpty()) {
             regionIdsByOffice.put(officeId, regionId.intern());
-            officesByRegion.computeIfAbsent(regionId, _ -> new HashSet<>()).add(officeId);
+            officesByRegion.computeIfAbsent(regionId, _ -> new HashMap<>()).put(officeId, joinHorizon);
         }
     }
 

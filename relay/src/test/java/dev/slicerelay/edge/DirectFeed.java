@@ -1,5 +1,7 @@
 package dev.slicerelay.edge;
 
+import java.util.HashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -42,7 +44,8 @@ public final class DirectFeed implements AutoCloseable {
     private final List<Runnable> timers = new ArrayList<>();
     private final EdgeHub edgeHub;
     private ParentFeed feed;
-    private Set<String> officeIds = Set.of();
+    private final Map<String, Long> joinHorizons = new HashMap<>();
+    private EdgeOffices offices = EdgeOffices.NONE;
     private Consumer<FeedMessage.Data> dataListener = _ -> {};
     private @Nullable End edgeEnd;
     private long clockNanos;
@@ -132,12 +135,19 @@ public final class DirectFeed implements AutoCloseable {
         parent.confirmCurrent(++clockNanos, new History(Map.of(1L, Long.MAX_VALUE), 0));
     }
 
+    /** A new office joins at the parent's present horizon. */
     public void setOffices(Collection<String> ids) {
-        officeIds = Set.copyOf(ids);
+        setOffices(ids, getParentStore().getPosition().horizon());
+    }
+
+    public void setOffices(Collection<String> ids, long joinHorizon) {
+        joinHorizons.keySet().retainAll(Set.copyOf(ids));
+        ids.forEach(id -> joinHorizons.putIfAbsent(id, joinHorizon));
+        offices = new EdgeOffices(joinHorizons);
     }
 
     public Set<String> getOffices() {
-        return officeIds;
+        return offices.getIds();
     }
 
     public void setDataListener(Consumer<FeedMessage.Data> listener) {
@@ -152,7 +162,7 @@ public final class DirectFeed implements AutoCloseable {
         near.peer = far;
         far.peer = near;
         near.listener = feed.openConnection(near);
-        far.listener = edgeHub.openSession("edge", () -> officeIds, far);
+        far.listener = edgeHub.openSession("edge", () -> offices, far);
         edgeEnd = near;
     }
 

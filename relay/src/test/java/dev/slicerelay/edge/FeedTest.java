@@ -199,6 +199,50 @@ class FeedTest {
         assertThat(countItemImages()).isEqualTo(2);
     }
 
+    /** To the parent, this edge is like one that claims a position from before office 2 joined. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNothingOfAnOfficeFromBeforeItJoined(boolean leavesTheWindow) {
+        feed.disconnect();
+        feed.runTasks(Long.MAX_VALUE);
+        feed.setOffices(List.of("1"));
+        feed.parent.upsertRow(ITEM, 0, createItem(ITEM_COUNT, 2));
+        feed.commitBatch();
+        feed.parent.deleteRow(ITEM, 0, encodeRow(ITEM_COUNT));
+        feed.commitBatch();
+        feed.setOffices(List.of("1", "2"));
+        if (leavesTheWindow) {
+            disconnectBeyondTheWindow();
+        }
+
+        feed.connect();
+        commitAndCheck();
+        assertThat(streamItemKeys()).contains(encodeRow(1)).doesNotContain(encodeRow(ITEM_COUNT));
+    }
+
+    /** The control log can be ahead of the batches. */
+    @Test
+    void addsAnOfficeOnlyAtItsJoinHorizon() {
+        feed.setOffices(
+                List.of("1", "2", "3"), feed.getParentStore().getPosition().horizon() + 2);
+        feed.commitBatch();
+        feed.awaitEdge();
+        assertThat(feed.getEdgeStore().getOfficeSlots()).containsOnlyKeys("1", "2");
+
+        feed.parent.deleteRow(ITEM, 0, encodeRow(2));
+        commitAndCheck();
+        assertThat(streamItemKeys()).contains(encodeRow(5)).doesNotContain(encodeRow(2));
+    }
+
+    private Stream<byte[]> streamItemKeys() {
+        return streamRecords(FeedRecord.Rows.class)
+                .filter(rows -> rows.table() == ITEM)
+                .flatMap(rows -> rows.values().stream()
+                        .map(value -> rows.kind() == FeedRecord.RowKind.KEY
+                                ? value
+                                : RowWriter.extractKey(SCHEMA.getTable(ITEM), value)));
+    }
+
     /** The table has several ranges, so commits and changes of the scope fall into each scan. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -70,7 +70,7 @@ final class EdgeFleet {
                                     .getOffices()
                                     .getAllSlots()
                                     .keySet()
-                                    .equals(edge.scope.get());
+                                    .equals(edge.scope.getIds());
                 })
                 .map(edge -> edge.name)
                 .toList();

@@ -40,7 +40,7 @@ final class FeedConnection implements FeedInspector.Listener {
         environment.traceEvent(edge.name + " connects to " + parent.name);
         environment.recordCoverageIf(parent instanceof SimulatedEdge, CoveragePoint.EDGE_BEHIND_EDGE);
         edgeEnd.listener = feed.openConnection(edgeEnd);
-        parentEnd.listener = parentRun.edgeHub().openSession(edge.name, edge.scope, parentEnd);
+        parentEnd.listener = parentRun.edgeHub().openSession(edge.name, edge.scope::getOffices, parentEnd);
     }
 
     boolean isOpenAtEdge() {

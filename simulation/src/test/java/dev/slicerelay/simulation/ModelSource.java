@@ -1,5 +1,7 @@
 package dev.slicerelay.simulation;
 
+import java.util.function.Consumer;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.History;
@@ -51,6 +53,7 @@ final class ModelSource {
     private long epoch;
 
     private long prunedHorizon;
+    private Consumer<SourceState> restoreListener = _ -> {};
 
     ModelSource(Environment environment, int maxOffices, int maxRows) {
         this.environment = environment;
@@ -216,8 +219,14 @@ final class ModelSource {
         prunedHorizon = Math.min(prunedHorizon, keptCount);
         acceptanceMicros.tailSet(getHead().position.createdMicros()).clear();
         history = new History(history.lastHorizons(), acceptanceMicros.last());
+        restoreListener.accept(getHead());
         startEpoch();
         commitTransaction(1);
+    }
+
+    /** {@code listener} receives the last state that each restored backup has. */
+    void setRestoreListener(Consumer<SourceState> listener) {
+        restoreListener = listener;
     }
 
     /** Returns whether an operator has accepted the history of {@code state} since {@code position}. */

@@ -174,13 +174,13 @@ final class SimulatedEdge extends SimulatedNode {
             // The control plane turns away a store's edge in another region.
             if (parent.getInstance().process().isResponsive()
                     && (!(parent instanceof SimulatedEdge region)
-                            || region.scope.get().containsAll(scope.get()))) {
+                            || region.scope.getIds().containsAll(scope.getIds()))) {
                 connection = new FeedConnection(environment, this, instance.feed, parent);
             }
         }
         getConnection()
                 .filter(open -> open.parent instanceof SimulatedEdge region
-                        && !region.scope.get().containsAll(scope.get()))
+                        && !region.scope.getIds().containsAll(scope.getIds()))
                 .ifPresent(FeedConnection::dropConnection);
         // It also leaves a parent that is not ready for one that is.
         SimulatedNode next = parents.get(attemptCount % parents.size());

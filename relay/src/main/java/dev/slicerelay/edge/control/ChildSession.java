@@ -1,5 +1,7 @@
 package dev.slicerelay.edge.control;
 
+import dev.slicerelay.edge.EdgeOffices;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.delivery.Link;
@@ -50,7 +52,7 @@ final class ChildSession implements Link.Listener {
     private @Nullable List<String> sentFingerprints;
     private boolean hasLostAccess;
 
-    private volatile Set<String> officeIds = Set.of();
+    private volatile EdgeOffices offices = EdgeOffices.NONE;
 
     // Owned by the link's thread.
     private @Nullable Handler handler;
@@ -94,7 +96,7 @@ final class ChildSession implements Link.Listener {
                         throw new IllegalStateException("cannot send the credentials", failure);
                     } else if (!isClosed) {
                         feed = feeds.openSession(
-                                identity.holder() + " at " + identity.address(), this::getOfficeIds, link);
+                                identity.holder() + " at " + identity.address(), () -> offices, link);
                     }
                 }));
         link.schedule(this::onTick, TICK_NANOS);
@@ -114,7 +116,7 @@ final class ChildSession implements Link.Listener {
 
     /** Returns the offices whose rows the edge may receive. Any thread may call this. */
     Set<String> getOfficeIds() {
-        return officeIds;
+        return offices.getIds();
     }
 
     /** Follows a change of the credentials of the offices that pass {@code isAffected}. Any thread may call this. */
@@ -122,7 +124,10 @@ final class ChildSession implements Link.Listener {
         boolean isComplete = sentFingerprints == null;
         TokenHolder holder = identity.holder();
         boolean isRegion = holder.kind() == Token.Kind.REGION_EDGE;
-        Set<String> current = isRegion ? access.listRegionOffices(holder.regionId()) : Set.of(holder.subject());
+        Map<String, Long> joinHorizons = isRegion
+                ? access.listRegionOffices(holder.regionId())
+                : Map.of(holder.subject(), credential.grant().firstHorizon());
+        Set<String> current = joinHorizons.keySet();
         Map<String, List<PublicCredential>> changes = new HashMap<>();
         knownOfficeIds.stream()
                 .filter(officeId -> !current.contains(officeId))
@@ -149,9 +154,9 @@ final class ChildSession implements Link.Listener {
             calls.sendNotification(new DownwardCall.Credentials(isComplete, changes, holder.tokenKey(), fingerprints));
         }
         sentFingerprints = fingerprints;
-        Set<String> served = credential.grant().ownsOfficeId() ? current : Set.of();
-        if (!served.equals(officeIds)) {
-            officeIds = served;
+        EdgeOffices served = credential.grant().ownsOfficeId() ? new EdgeOffices(joinHorizons) : EdgeOffices.NONE;
+        if (!served.equals(offices)) {
+            offices = served;
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.edge.control;
 
+import dev.slicerelay.edge.EdgeOffices;
+
 import dev.slicerelay.delivery.Link;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -10,7 +12,7 @@ public interface FeedAcceptor {
     /**
      * Called on the thread that owns {@code link}.
      *
-     * @param officeIds returns the edge's offices as of the node's head or later. It is the same instance while they do not change.
+     * @param offices returns the edge's offices as of the node's head or later. It is the same instance while they do not change.
      */
-    Link.Listener openSession(String edgeName, Supplier<Set<String>> officeIds, Link link);
+    Link.Listener openSession(String edgeName, Supplier<EdgeOffices> offices, Link link);
 }

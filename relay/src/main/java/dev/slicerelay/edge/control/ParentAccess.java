@@ -120,8 +120,8 @@ final class ParentAccess implements AccessControl {
 
     /** The edge of a region follows only central relays. */
     @Override
-    public Set<String> listRegionOffices(String regionId) {
-        return Set.of();
+    public Map<String, Long> listRegionOffices(String regionId) {
+        return Map.of();
     }
 
     @Override

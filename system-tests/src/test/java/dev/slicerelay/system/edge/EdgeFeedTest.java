@@ -99,6 +99,31 @@ final class EdgeFeedTest {
         assertThat(readFiles(south)).contains(movedName, laterName);
     }
 
+    /** To its relay, the edge is like one that claims a position from before office 2 joined. */
+    @Test
+    void edgeWithAnOldPositionLearnsNothingFromBeforeAnOfficeJoined() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        String foreignName = createLongName("foreign");
+        String laterName = createLongName("later");
+        edges.startOffice("2", edges.relay.getAddress());
+        EdgeProcess north = edges.startEdge(RegionSchema.NORTH);
+        edges.awaitEdge(north, "state", "ready");
+        north.stop();
+
+        fixture.commitSql("UPDATE branch SET region = 'south east' WHERE id = 2");
+        fixture.commitSql("INSERT INTO customer VALUES (8, 2, '" + foreignName + "')");
+        fixture.awaitExactSlices();
+        fixture.commitSql("DELETE FROM customer WHERE id = 8");
+        fixture.commitSql("UPDATE branch SET region = '" + RegionSchema.NORTH
+                + "' WHERE id = 2; INSERT INTO customer VALUES (9, 2, '" + laterName + "')");
+        fixture.awaitExactSlices();
+        north.start();
+        edges.startOffice("1", north.getAddress());
+        fixture.awaitExactSlices();
+
+        assertThat(readFiles(north)).contains(laterName).doesNotContain(foreignName);
+    }
+
     /** The store keeps a row above 1 KiB as it is. */
     private static String createLongName(String word) {
         return (word + "-customer-").repeat(150);
