@@ -1,7 +1,13 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.sets.SlotEdits;
 import java.util.List;
 
-/** Rows of one table of an {@link AssignedStore}, with an edit of each one's office set. {@code values} are keys unless it {@code hasImages}. */
-public record AssignedRows(int table, boolean hasImages, List<byte[]> values, List<SlotEdit> edits) {}
+/**
+ * Rows of one table of an {@link AssignedStore}.
+ *
+ * @param values keys, unless it {@code hasImages}
+ * @param editNumbers for each row, which of {@code edits} applies to its office set
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record AssignedRows(int table, boolean hasImages, List<byte[]> values, SlotEdits edits, int[] editNumbers) {}

@@ -1,9 +1,6 @@
 package dev.slicerelay.closure;
 
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import dev.slicerelay.store.sets.WorkerPool;
-
+import dev.slicerelay.closure.SetAssigner.RowEdits;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.CaseFolding;
@@ -25,8 +22,8 @@ import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.LogCompactor;
 import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.OfficeSets;
-import dev.slicerelay.store.sets.SetEditor;
-import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.sets.SlotEdits;
+import dev.slicerelay.store.sets.WorkerPool;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,9 +31,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -153,7 +152,7 @@ public final class AssignedStore extends TableStore {
                         tables,
                         table,
                         IntStream.range(firstRow, firstRow + images.size()).toArray(),
-                        concatenateEdits(tableParts));
+                        RowEdits.concatenateParts(tableParts));
                 unpackedRowCount += images.size();
             });
             if (unpackedRowCount >= LOADED_ROWS_PER_PACKING) {
@@ -165,12 +164,6 @@ public final class AssignedStore extends TableStore {
 
     private static Map<Integer, List<AssignedRows>> groupByTable(List<AssignedRows> parts) {
         return parts.stream().collect(Collectors.groupingBy(AssignedRows::table, TreeMap::new, Collectors.toList()));
-    }
-
-    private static SlotEdit[] concatenateEdits(List<AssignedRows> parts) {
-        List<SlotEdit> edits = new ArrayList<>();
-        parts.forEach(part -> edits.addAll(part.edits()));
-        return edits.toArray(SlotEdit[]::new);
     }
 
     /** Ends the load. One batch then completes it, and its commit publishes the store. */
@@ -237,7 +230,7 @@ public final class AssignedStore extends TableStore {
                             countRows(parts),
                             (tableParts, worker) -> writeImages(tableParts, worker.prefetcher()));
             partsByTable.forEach((table, tableParts) ->
-                    assigner.editSets(tables, table, findRows(tableParts), concatenateEdits(tableParts)));
+                    assigner.editSets(tables, table, findRows(tableParts), RowEdits.concatenateParts(tableParts)));
         });
     }
 
@@ -332,7 +325,7 @@ public final class AssignedStore extends TableStore {
     }
 
     private void removeSlots(BitSet slots) {
-        SlotEdit edit = SlotEdit.removeSlots(slots);
+        SlotEdits removal = SlotEdits.forRemoval(slots);
         for (int table = 0; table < tables.size() && !slots.isEmpty(); table++) {
             TableGraph target = tables.get(table);
             RoaringBitmap rows = new RoaringBitmap();
@@ -346,9 +339,7 @@ public final class AssignedStore extends TableStore {
             int[] buffer = new int[Math.min(rows.getCardinality(), EDITED_ROWS_PER_GROUP)];
             for (BatchIterator batches = rows.getBatchIterator(); batches.hasNext(); ) {
                 int[] group = Arrays.copyOf(buffer, batches.nextBatch(buffer));
-                SlotEdit[] edits = new SlotEdit[group.length];
-                Arrays.fill(edits, edit);
-                assigner.editSets(tables, table, group, edits);
+                assigner.editSets(tables, table, group, RowEdits.repeatEdit(removal, group.length));
             }
         }
     }

@@ -9,7 +9,7 @@ import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetEditor;
 import dev.slicerelay.store.sets.SetStore;
-import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.sets.SlotEdits;
 import dev.slicerelay.store.sets.Worker;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +30,36 @@ final class SetAssigner {
     /** By the hash of a set's members, a row that had them. Later rows share its set, as all prices of one list should. */
     private AtomicLongArray exemplars = new AtomicLongArray(1 << EXEMPLAR_BITS);
 
+    /** For each of some rows, the number of its edit among the edits at the same index. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record RowEdits(SlotEdits[] edits, int[] numbers) {
+        static RowEdits concatenateParts(List<AssignedRows> parts) {
+            int rowCount =
+                    parts.stream().mapToInt(part -> part.editNumbers().length).sum();
+            RowEdits result = new RowEdits(new SlotEdits[rowCount], new int[rowCount]);
+            int start = 0;
+            for (AssignedRows part : parts) {
+                Arrays.fill(result.edits, start, start + part.editNumbers().length, part.edits());
+                System.arraycopy(part.editNumbers(), 0, result.numbers, start, part.editNumbers().length);
+                start += part.editNumbers().length;
+            }
+            return result;
+        }
+
+        /** Gives each row the first of {@code edits}. */
+        static RowEdits repeatEdit(SlotEdits edits, int rowCount) {
+            RowEdits result = new RowEdits(new SlotEdits[rowCount], new int[rowCount]);
+            Arrays.fill(result.edits, edits);
+            return result;
+        }
+
+        private RowEdits copyRange(int start, int end) {
+            return end - start == numbers.length
+                    ? this
+                    : new RowEdits(Arrays.copyOfRange(edits, start, end), Arrays.copyOfRange(numbers, start, end));
+        }
+    }
+
     SetAssigner(StoreResources resources) {
         this.resources = resources;
         sets = resources.getSets();
@@ -41,19 +71,19 @@ final class SetAssigner {
     }
 
     /** Assigns the sets of rows that have just been loaded, and have distinct ids. */
-    void loadSets(List<TableGraph> tables, int table, int[] rows, SlotEdit[] edits) {
+    void loadSets(List<TableGraph> tables, int table, int[] rows, RowEdits edits) {
         new Group(tables, table, rows, edits).replaceSets();
     }
 
     /** Applies {@code edits} in order, and records the changes. Only an edit that adds no office may name an absent row, or {@link Slices#NOT_FOUND}. */
-    void editSets(List<TableGraph> tables, int table, int[] rows, SlotEdit[] edits) {
+    void editSets(List<TableGraph> tables, int table, int[] rows, RowEdits edits) {
         for (int start = 0; start < rows.length; ) {
             int end = start;
             while (end < rows.length && (rows[end] == NOT_FOUND || distinctRows.add(rows[end]))) {
                 end++;
             }
             distinctRows.clear();
-            new Group(tables, table, Arrays.copyOfRange(rows, start, end), Arrays.copyOfRange(edits, start, end))
+            new Group(tables, table, Arrays.copyOfRange(rows, start, end), edits.copyRange(start, end))
                     .editStoredRows();
             start = end;
         }
@@ -65,15 +95,17 @@ final class SetAssigner {
         private final int table;
         private final TableGraph target;
         private final int[] rows;
-        private final SlotEdit[] edits;
+        private final SlotEdits[] edits;
+        private final int[] editNumbers;
         private final int[] oldSets;
         private final int[] newSets;
 
-        Group(List<TableGraph> tables, int table, int[] rows, SlotEdit[] edits) {
+        Group(List<TableGraph> tables, int table, int[] rows, RowEdits edits) {
             this.tables = tables;
             this.table = table;
             this.rows = rows;
-            this.edits = edits;
+            this.edits = edits.edits;
+            editNumbers = edits.numbers;
             target = tables.get(table);
             oldSets = new int[rows.length];
             newSets = new int[rows.length];
@@ -98,7 +130,7 @@ final class SetAssigner {
 
         private long findAddress(int index) {
             long address = rows[index] == NOT_FOUND ? RowImages.ABSENT : target.index.getAddress(rows[index]);
-            if (address == RowImages.ABSENT && !edits[index].added().isEmpty()) {
+            if (address == RowImages.ABSENT && edits[index].addsSlots(editNumbers[index])) {
                 throw new MalformedDataException("an office gains a row of table " + target.rows.table.getDisplayName()
                         + " that the store lacks");
             }
@@ -109,7 +141,8 @@ final class SetAssigner {
             int slotLimit = 0;
             int lastRow = 0;
             for (int index = 0; index < rows.length; index++) {
-                slotLimit = Math.max(slotLimit, edits[index].added().length());
+                slotLimit = Math.max(
+                        slotLimit, edits[index].getForm().added().getSlots().length());
                 lastRow = Math.max(lastRow, rows[index]);
             }
             sets.setSlotLimit(slotLimit);
@@ -135,16 +168,20 @@ final class SetAssigner {
                 }
                 int row = rows[index];
                 oldSets[index] = row == NOT_FOUND ? OfficeSets.EMPTY : target.rows.getSet(row);
-                boolean repeatsEdit =
-                        index > start && oldSets[index] == oldSets[index - 1] && edits[index].equals(edits[index - 1]);
+                boolean repeatsEdit = index > start
+                        && oldSets[index] == oldSets[index - 1]
+                        && editNumbers[index] == editNumbers[index - 1]
+                        && edits[index].equals(edits[index - 1]);
                 newSets[index] = repeatsEdit ? newSets[index - 1] : editSet(editor, index);
             }
         }
 
         private int editSet(SetEditor editor, int index) {
-            int exemplarIndex = editor.applyEdit(oldSets[index], edits[index]) >>> -EXEMPLAR_BITS;
+            int exemplarIndex = editor.applyEdit(oldSets[index], edits[index], editNumbers[index]) >>> -EXEMPLAR_BITS;
             long exemplar = exemplars.getOpaque(exemplarIndex);
-            int candidate = exemplarIndex == 0 ? OfficeSets.EMPTY : tables.get((int) (exemplar >>> Integer.SIZE)).rows.getSet((int) exemplar);
+            int candidate = exemplarIndex == 0
+                    ? OfficeSets.EMPTY
+                    : tables.get((int) (exemplar >>> Integer.SIZE)).rows.getSet((int) exemplar);
             int set = editor.internResult(oldSets[index], candidate);
             if (set != candidate && exemplarIndex != 0) {
                 exemplars.setOpaque(exemplarIndex, ChangeSet.packRow(table, rows[index]));

@@ -1,12 +1,11 @@
 package dev.slicerelay.control;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of an {@link ControlEntry#OFFICE} entry: which branch has an office id. A token receives rows only while it has the same identity.

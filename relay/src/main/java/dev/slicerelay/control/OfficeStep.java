@@ -91,7 +91,10 @@ final class OfficeStep {
             OfficeRow row = office.findLastRow().orElse(known == null ? null : known.row);
             String officeId = known == null ? spellings.apply(id) : known.id;
             OfficeIdentity identity = Optional.ofNullable(computeIdentity(known, office, row, replacedIds.contains(id)))
-                    .map(computed -> computed.withRegion(OfficeRegion.findId(row, context.after.regionColumnId()), known == null ? null : known.identity, context.horizon))
+                    .map(computed -> computed.withRegion(
+                            OfficeRegion.findId(row, context.after.regionColumnId()),
+                            known == null ? null : known.identity,
+                            context.horizon))
                     .orElse(null);
             if (identity != null && (known == null || !identity.equals(known.identity))) {
                 result.entries.add(identity.toEntry(officeId));

@@ -1,14 +1,11 @@
 package dev.slicerelay.edge;
 
-import dev.slicerelay.closure.AssignedRows;
-import dev.slicerelay.store.memory.ParallelTasks;
-import java.util.stream.Stream;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.closure.AssignedOffices;
+import dev.slicerelay.closure.AssignedRows;
 import dev.slicerelay.closure.AssignedStore;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.io.SpillBuffer;
@@ -18,12 +15,13 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.replica.StoreReplica;
-import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.memory.ParallelTasks;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,18 +196,14 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     private static AssignedRows toAssignedRows(FeedRecord record) {
         FeedRecord.Rows rows = (FeedRecord.Rows) record;
-        return new AssignedRows(rows.table(), rows.kind() != FeedRecord.RowKind.KEY, rows.values(), rows.edits());
+        return new AssignedRows(
+                rows.table(), rows.kind() != FeedRecord.RowKind.KEY, rows.values(), rows.edits(), rows.editNumbers());
     }
 
     private static long estimateBytes(FeedRecord.Rows rows) {
-        long byteCount = 0;
-        for (int row = 0; row < rows.values().size(); row++) {
-            SlotEdit edit = rows.edits().get(row);
-            byteCount += (long) ROW_OVERHEAD_BYTES + rows.values().get(row).length;
-            if (row == 0 || !edit.equals(rows.edits().get(row - 1))) {
-                byteCount += (long) ROW_OVERHEAD_BYTES
-                        + (edit.added().size() + edit.removed().size()) / Byte.SIZE;
-            }
+        long byteCount = (long) Long.BYTES * rows.edits().getWords().length;
+        for (byte[] value : rows.values()) {
+            byteCount += (long) ROW_OVERHEAD_BYTES + value.length;
         }
         return byteCount;
     }

@@ -7,9 +7,9 @@ import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.protocol.ChunkCodec;
-import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SlotEdits;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,16 +58,15 @@ final class DirtyRows implements AutoCloseable {
     }
 
     void addBatch(ChangeSet changes, Scope scope) {
-        new ChangeProjection(changes, scope.getMapping())
-                .scanBlocks(0, changes.getBlockCount(), (entry, lost, _, _) -> {
-                    int table = parent.findTable(changes, entry);
-                    if (table != Slices.NOT_FOUND) {
-                        addRow(table, changes.getRow(entry));
-                        if (!lost.isEmpty()) {
-                            addKey(table, parent.readKey(table, changes.getOldAddress(entry)));
-                        }
-                    }
-                });
+        ChangeProjection.scanEntries(changes, scope.getMapping(), (entry, isLost) -> {
+            int table = parent.findTable(changes.getPackedRow(entry));
+            if (table != Slices.NOT_FOUND) {
+                addRow(table, changes.getRow(entry));
+                if (isLost) {
+                    addKey(table, parent.readKey(table, changes.getOldAddress(entry)));
+                }
+            }
+        });
     }
 
     private void addKey(int table, byte[] key) {
@@ -86,17 +85,21 @@ final class DirtyRows implements AutoCloseable {
     }
 
     /** Queues the state of some rows, and returns whether none is left. The store must be at the last added batch. */
-    boolean collectRows(Scope scope, RowQueue rows) {
+    boolean collectRows(Scope scope, RowQueue queue) {
+        SetEncoder sets = new SetEncoder(
+                scope,
+                queue.openList(SlotEdits.Form.forReplacements(scope.getMapping().getTargets())));
         if (!keyBlocks.isEmpty()) {
-            collectKeys(storage.readBytes(keyBlocks.remove()), scope, rows);
+            collectKeys(storage.readBytes(keyBlocks.remove()), sets);
             return false;
         }
-        collectKeys(openKeys.toByteArray(), scope, rows);
+        collectKeys(openKeys.toByteArray(), sets);
         openKeys.clear();
         int remainingCount = ChunkCodec.MAX_ROW_COUNT;
         for (int table = 0; table < dirtyRows.size(); table++) {
-            for (int row : dirtyRows.get(table).limit(remainingCount).toArray()) {
-                var _ = collectRow(table, row, scope, rows);
+            int[] rows = dirtyRows.get(table).limit(remainingCount).toArray();
+            for (int index = 0; index < rows.length && sets.isWithinBudget(); index++) {
+                var _ = collectRow(table, rows[index], sets);
                 remainingCount--;
             }
             if (!dirtyRows.get(table).isEmpty()) {
@@ -106,30 +109,26 @@ final class DirtyRows implements AutoCloseable {
         return true;
     }
 
-    private void collectKeys(byte[] block, Scope scope, RowQueue rows) {
+    private void collectKeys(byte[] block, SetEncoder sets) {
         for (ByteReader input = new ByteReader(block); input.hasRemaining(); ) {
             int table = (int) input.readVarint();
             byte[] key = input.readBytes();
             int row = parent.getStore().findRow(table, key);
-            if (row == Slices.NOT_FOUND || !collectRow(table, row, scope, rows)) {
-                rows.addDelete(table, key);
+            if (row == Slices.NOT_FOUND || !collectRow(table, row, sets)) {
+                sets.rows.addKey(table, key, sets.internSet(OfficeSets.EMPTY));
             }
         }
     }
 
     /** Returns false if no office of the scope has the row. */
-    private boolean collectRow(int table, int row, Scope scope, RowQueue rows) {
+    private boolean collectRow(int table, int row, SetEncoder sets) {
         boolean wasDirty = dirtyRows.get(table).checkedRemove(row);
-        BitSet holders = parent.projectRow(scope.getProjection(), table, row);
-        if (holders.isEmpty()) {
+        int edit = sets.internSet(parent.readSet(table, row));
+        if (!sets.rows.getEdits().addsSlots(edit)) {
             return false;
         }
         if (sentRows.get(table).checkedAdd(row) || wasDirty) {
-            rows.addRow(
-                    table,
-                    FeedRecord.RowKind.IMAGE,
-                    parent.getStore().getAddress(table, row),
-                    SlotEdit.replaceWith(holders));
+            sets.rows.addRow(table, FeedRecord.RowKind.IMAGE, parent.getStore().getAddress(table, row), edit);
         }
         return true;
     }

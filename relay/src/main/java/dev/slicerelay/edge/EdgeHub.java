@@ -45,7 +45,8 @@ public final class EdgeHub {
 
     FeedStream createStream(String edgeName, Subscription subscription) {
         return new FeedStream(
-                random.nextLong(1, Long.MAX_VALUE), new FeedProducer(edgeName, replica, nanoClock, subscription));
+                random.nextLong(1, Long.MAX_VALUE),
+                new FeedProducer(edgeName, replica, nanoClock, workers, subscription));
     }
 
     /** Returns the edge's stream with this id, if an earlier session still has it, and releases the edge's other suspended ones. */

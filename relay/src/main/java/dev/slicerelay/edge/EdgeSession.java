@@ -8,7 +8,6 @@ import dev.slicerelay.protocol.FeedMessage;
 import dev.slicerelay.protocol.Message;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;

@@ -1,7 +1,5 @@
 package dev.slicerelay.edge;
 
-import dev.slicerelay.store.sets.SlotEdit;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -29,6 +27,7 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.SchemaCodec;
+import dev.slicerelay.store.sets.SlotEdits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -66,7 +65,12 @@ final class FeedCodec {
                 output.writeBytes(begin.replacedTables().toByteArray());
             }
             case Rows rows -> {
-                return encodeRows(rows.table(), rows.kind(), encodeValues(rows, schema), rows.edits());
+                return encodeRows(
+                        rows.table(),
+                        rows.kind(),
+                        encodeValues(schema, rows.table(), rows.kind(), rows.values()),
+                        rows.edits(),
+                        rows.editNumbers());
             }
             case KeyChanges keys -> {
                 output.writeByte(KEY_CHANGES);
@@ -147,22 +151,22 @@ final class FeedCodec {
         return new EmptyBatches(positions);
     }
 
-    private static byte[] encodeValues(Rows rows, Schema schema) {
-        return rows.values().size() == 1
-                ? rows.values().getFirst()
-                : ChunkCodec.encodeChunk(schema, rows.table(), toOperation(rows.kind()), null, rows.values())
+    static byte[] encodeValues(Schema schema, int table, RowKind kind, List<byte[]> values) {
+        return values.size() == 1
+                ? values.getFirst()
+                : ChunkCodec.encodeChunk(schema, table, toOperation(kind), null, values)
                         .payload();
     }
 
     /** Encodes a {@link Rows}. {@code values} is the image or key of a single row, and otherwise the payload of a chunk. */
-    static byte[] encodeRows(int table, RowKind kind, byte[] values, List<SlotEdit> edits) {
+    static byte[] encodeRows(int table, RowKind kind, byte[] values, SlotEdits edits, int[] editNumbers) {
         ByteWriter output = new ByteWriter();
         output.writeByte(ROWS);
         output.writeVarint(table);
         output.writeVarint(kind.ordinal());
-        output.writeVarint(edits.size());
+        output.writeVarint(editNumbers.length);
         output.writeBytes(values);
-        EditCodec.writeEdits(edits, output);
+        EditCodec.writeEdits(edits, editNumbers, output);
         return output.toByteArray();
     }
 
@@ -192,7 +196,8 @@ final class FeedCodec {
                 values.add(writer.finishRow());
             }
         }
-        return new Rows(table, kind, values, EditCodec.readEdits(input, rowCount));
+        int[] editNumbers = new int[rowCount];
+        return new Rows(table, kind, values, EditCodec.readEdits(input, editNumbers), editNumbers);
     }
 
     static Operation toOperation(RowKind kind) {

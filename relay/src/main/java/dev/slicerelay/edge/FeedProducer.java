@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -58,6 +58,7 @@ final class FeedProducer implements AutoCloseable {
     private final StoreReplica<?> replica;
 
     private final LongSupplier nanoClock;
+    private final Executor helpers;
     private final Subscription subscription;
     private final long connectedNanos;
     private final Queue<Poll> polls = new ArrayBlockingQueue<>(MAX_POLL_COUNT);
@@ -85,7 +86,13 @@ final class FeedProducer implements AutoCloseable {
     /** The records of one step. {@code hasMore} is false if the next step has no work until the parent advances. */
     record Step(List<byte[]> records, boolean hasMore) {}
 
-    FeedProducer(String edgeName, StoreReplica<?> replica, LongSupplier nanoClock, Subscription subscription) {
+    FeedProducer(
+            String edgeName,
+            StoreReplica<?> replica,
+            LongSupplier nanoClock,
+            Executor helpers,
+            Subscription subscription) {
+        this.helpers = helpers;
         this.edgeName = edgeName;
         this.replica = replica;
 
@@ -157,8 +164,8 @@ final class FeedProducer implements AutoCloseable {
                 : !position.equals(Position.NONE) && confirmation.asOfNanos() - connectedNanos <= 0) {
             return false;
         }
-        boolean isCompact =
-                subscription.offices().getSlotLimit() <= 2 * offices.get().getIds().size() + MAX_SPARE_SLOT_COUNT;
+        boolean isCompact = subscription.offices().getSlotLimit()
+                <= 2 * offices.get().getIds().size() + MAX_SPARE_SLOT_COUNT;
         Subscription usable = isInHistory && isCompact ? subscription : Subscription.EMPTY;
         stream = new SchemaStream(
                 published,
@@ -283,7 +290,7 @@ final class FeedProducer implements AutoCloseable {
             }
             confirmPolls();
             if (next != null && !trySkipBatches(start.getBatch(), policy)) {
-                update = new BatchUpdate(parent, scope, start, next);
+                update = new BatchUpdate(parent, scope, start, next, helpers);
             }
             return next != null;
         }

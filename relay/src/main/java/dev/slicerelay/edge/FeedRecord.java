@@ -6,7 +6,7 @@ import dev.slicerelay.closure.AssignedOffices;
 import dev.slicerelay.keys.KeyChange;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.sets.SlotEdits;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,10 @@ sealed interface FeedRecord {
      */
     record Begin(Position from, @Nullable Schema schema, BitSet replacedTables) implements FeedRecord {}
 
-    /** {@code values} has an image or a key for each edit. The edits name the edge's slots. */
-    record Rows(int table, RowKind kind, List<byte[]> values, List<SlotEdit> edits) implements FeedRecord {}
+    /** {@code values} has an image or a key for each of {@code editNumbers}. The edits name the edge's slots. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Rows(int table, RowKind kind, List<byte[]> values, SlotEdits edits, int[] editNumbers)
+            implements FeedRecord {}
 
     /** Entries of the key log, the latest first. Each record precedes those with earlier entries. */
     record KeyChanges(List<KeyChange> changes) implements FeedRecord {}

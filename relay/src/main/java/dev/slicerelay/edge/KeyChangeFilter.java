@@ -4,6 +4,7 @@ import dev.slicerelay.keys.KeyChange;
 import dev.slicerelay.keys.KeyLogReader;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.model.SyntheticKey;
+import dev.slicerelay.store.sets.OfficeSets;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -93,8 +94,9 @@ final class KeyChangeFilter {
 
     private boolean hasOrHadKey(int table, byte[] key) {
         return lostKeys.containsKey(table, key)
-                || !parent.projectRow(
-                                scope.getProjection(), table, parent.getStore().findRow(table, key))
-                        .isEmpty();
+                || scope.getProjection()
+                                .findLeaf(
+                                        parent.readSet(table, parent.getStore().findRow(table, key)), _ -> true)
+                        != OfficeSets.EMPTY;
     }
 }

@@ -39,13 +39,12 @@ final class LostKeys {
             if (batch.getPosition().horizon() > lastHorizon) {
                 lastHorizon = batch.getPosition().horizon();
                 ChangeSet changes = batch.getChanges();
-                new ChangeProjection(changes, scope.getMapping())
-                        .scanBlocks(0, changes.getBlockCount(), (entry, lost, _, _) -> {
-                            int table = parent.findTable(changes, entry);
-                            if (table != Slices.NOT_FOUND && !lost.isEmpty()) {
-                                addKey(table, parent.readKey(table, changes.getOldAddress(entry)));
-                            }
-                        });
+                ChangeProjection.scanEntries(changes, scope.getMapping(), (entry, isLost) -> {
+                    int table = parent.findTable(changes.getPackedRow(entry));
+                    if (table != Slices.NOT_FOUND && isLost) {
+                        addKey(table, parent.readKey(table, changes.getOldAddress(entry)));
+                    }
+                });
             }
         }
     }

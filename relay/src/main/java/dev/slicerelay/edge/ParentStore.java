@@ -10,9 +10,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.replica.StoreReplica;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.OfficeSets;
-import dev.slicerelay.store.sets.SetProjection;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +38,9 @@ record ParentStore(StoreReplica.Published<?> published) {
         return getLedger().getSchema();
     }
 
-    /** Returns the index of the entry's table, or {@link Slices#NOT_FOUND} if offices do not have it. */
-    int findTable(ChangeSet changes, int entry) {
-        return getLedger().getTableIndexes().findIndex(changes.getTableId(entry));
+    /** Returns the index of the table of a {@link ChangeSet#packRow packed row}, or {@link Slices#NOT_FOUND} if offices do not have it. */
+    int findTable(long packedRow) {
+        return getLedger().getTableIndexes().findIndex((int) (packedRow >>> Integer.SIZE));
     }
 
     byte[] readKey(int table, long address) {
@@ -90,12 +88,12 @@ record ParentStore(StoreReplica.Published<?> published) {
     void prefetchSets(int[] sets, int start) {
         getStore()
                 .getSets()
-                .prefetchSets(new Prefetcher().startAt(sets, start, Math.min(sets.length, start + Prefetcher.GROUP_SIZE)));
+                .prefetchSets(
+                        new Prefetcher().startAt(sets, start, Math.min(sets.length, start + Prefetcher.GROUP_SIZE)));
     }
 
-    /** Returns the targets of the offices that have the row, which may be {@link Slices#NOT_FOUND}. Only for {@link #readHead}. */
-    BitSet projectRow(SetProjection projection, int table, int row) {
-        return projection.projectSet(
-                row == Slices.NOT_FOUND ? OfficeSets.EMPTY : getStore().getSet(table, row));
+    /** Returns the set of a row, which may be {@link Slices#NOT_FOUND}. Only for {@link #readHead}. */
+    int readSet(int table, int row) {
+        return row == Slices.NOT_FOUND ? OfficeSets.EMPTY : getStore().getSet(table, row);
     }
 }

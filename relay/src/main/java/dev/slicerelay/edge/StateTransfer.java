@@ -13,7 +13,8 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.RowImages;
-import dev.slicerelay.store.sets.SlotEdit;
+import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SlotEdits;
 import dev.slicerelay.store.sets.SlotMapping;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -63,17 +64,19 @@ final class StateTransfer implements Update {
     private static final class Scan {
         final BitSet tables;
         final BitSet targets;
+        final SlotEdits.Form form;
         final long changedAfter;
         final boolean isLoad;
         int table;
         int nextRow;
 
         /** The rows of the last range that are still to be added. */
-        RoaringBitmap rangeRows = new RoaringBitmap();
+        final RoaringBitmap rangeRows = new RoaringBitmap();
 
         Scan(BitSet tables, BitSet targets, long changedAfter, boolean isLoad) {
             this.tables = tables;
             this.targets = targets;
+            form = SlotEdits.Form.forAdditions(targets);
             this.changedAfter = changedAfter;
             this.isLoad = isLoad;
             table = targets.isEmpty() ? -1 : tables.nextSetBit(0);
@@ -249,35 +252,55 @@ final class StateTransfer implements Update {
         prefetcher.flushRows();
     }
 
-    private void addRangeRows(Scan scan, RowQueue rows) {
-        BitSet settledTargets = (BitSet) scope.getMapping().getTargets().clone();
-        scans.stream()
-                .filter(other -> other.tables.get(scan.table))
-                .forEach(other -> settledTargets.andNot(other.targets));
-        RoaringBitmap stepRows = scan.rangeRows.limit(ChunkCodec.MAX_ROW_COUNT);
-        scan.rangeRows = RoaringBitmap.andNot(scan.rangeRows, stepRows);
-        int[] ids = stepRows.toArray();
+    private void addRangeRows(Scan scan, RowQueue queue) {
+        int[] ids = scan.rangeRows.limit(ChunkCodec.MAX_ROW_COUNT).toArray();
         int[] sets = parent.readSets(ids.length, _ -> scan.table, index -> ids[index]);
+        SetEncoder encoder = new SetEncoder(scope, queue.openList(scan.form));
         int[] singleSlots = listSingleSlots(scan);
-        SlotEdit edit = SlotEdit.CLEAR;
-        RowKind kind = RowKind.LOAD;
-        for (int index = 0; index < ids.length; index++) {
+        long[] settledTargets = findSettledTargets(scan.table);
+        int edit = 0;
+        RowKind kind = null;
+        int index = 0;
+        for (; index < ids.length && encoder.isWithinBudget(); index++) {
             if (index % Prefetcher.GROUP_SIZE == 0) {
                 parent.prefetchSets(sets, index);
             }
             int set = sets[index];
             if (index == 0 || set != sets[index - 1]) {
-                edit = SlotEdit.addSlots(findAddedTargets(set, scan, singleSlots));
-                kind = scan.isLoad
-                        ? RowKind.LOAD
-                        : !settledTargets.isEmpty() && scope.getProjection().matchesAnyLeaf(set, settledTargets::intersects)
-                                ? RowKind.KEY
-                                : RowKind.IMAGE;
+                edit = singleSlots.length > 0
+                        ? encoder.internTargets(findTargets(set, singleSlots))
+                        : encoder.internSet(set);
+                kind = encoder.rows.getEdits().addsSlots(edit) ? chooseKind(scan, set, settledTargets) : null;
             }
-            if (!edit.added().isEmpty() && !dirtyRows.containsRow(scan.table, ids[index])) {
-                rows.addRow(scan.table, kind, parent.getStore().getAddress(scan.table, ids[index]), edit);
+            if (kind != null && !dirtyRows.containsRow(scan.table, ids[index])) {
+                encoder.rows.addRow(scan.table, kind, parent.getStore().getAddress(scan.table, ids[index]), edit);
             }
         }
+        scan.rangeRows.remove(0L, index == 0 ? 0 : ids[index - 1] + 1L);
+    }
+
+    /** Returns the targets of the offices whose rows of {@code table} the edge has. */
+    private long[] findSettledTargets(int table) {
+        BitSet targets = (BitSet) scope.getMapping().getTargets().clone();
+        scans.stream().filter(scan -> scan.tables.get(table)).forEach(scan -> targets.andNot(scan.targets));
+        return targets.toLongArray();
+    }
+
+    private RowKind chooseKind(Scan scan, int set, long[] settledTargets) {
+        if (scan.isLoad) {
+            return RowKind.LOAD;
+        }
+        boolean isHeld = settledTargets.length > 0
+                && scope.getProjection().findLeaf(set, leaf -> hasCommonBit(leaf, settledTargets)) != OfficeSets.EMPTY;
+        return isHeld ? RowKind.KEY : RowKind.IMAGE;
+    }
+
+    private static boolean hasCommonBit(long[] words, long[] shorterWords) {
+        long common = 0;
+        for (int index = 0; index < shorterWords.length; index++) {
+            common |= words[index] & shorterWords[index];
+        }
+        return common != 0;
     }
 
     /** Returns the parent's slots of the offices of {@code scan} if it scans for each one, and otherwise none. */
@@ -290,15 +313,12 @@ final class StateTransfer implements Update {
                         .toArray();
     }
 
-    private BitSet findAddedTargets(int set, Scan scan, int[] singleSlots) {
-        BitSet targets = new BitSet();
-        if (singleSlots.length > 0) {
-            for (int slot : singleSlots) {
-                targets.set(scope.getMapping().findTarget(slot), parent.getStore().getSets().containsOffice(set, slot));
-            }
-        } else {
-            targets.or(scope.getProjection().projectSet(set));
-            targets.and(scan.targets);
+    /** Returns the targets of the {@code slots} in {@code set}. A search for one slot ends at the first part that has it. */
+    private long[] findTargets(int set, int[] slots) {
+        long[] targets = new long[Math.ceilDiv(scope.getOffices().getSlotLimit(), Long.SIZE)];
+        for (int slot : slots) {
+            int target = scope.getMapping().findTarget(slot);
+            targets[target / Long.SIZE] |= parent.getStore().getSets().containsOffice(set, slot) ? 1L << target : 0;
         }
         return targets;
     }

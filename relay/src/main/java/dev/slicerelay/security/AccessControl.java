@@ -1,9 +1,8 @@
 package dev.slicerelay.security;
 
-import java.util.Map;
-
 import dev.slicerelay.protocol.TokenClaim;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

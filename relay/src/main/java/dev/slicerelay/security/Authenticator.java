@@ -1,7 +1,5 @@
 package dev.slicerelay.security;
 
-import java.util.Map;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.control.ControlEntry;
@@ -22,6 +20,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -67,8 +66,9 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
         changed.stream()
                 .filter(entry -> entry.officeId() == null && CredentialIndex.isEdgeRevocation(entry))
                 .forEach(entry -> officeIds.addAll(index.listRegionOffices(entry.parseValue(StoredToken.class)
-                        .describeHolder(entry.key(), null)
-                        .regionId()).keySet()));
+                                .describeHolder(entry.key(), null)
+                                .regionId())
+                        .keySet()));
         if (changed.stream().anyMatch(entry -> entry.hasKind(ControlEntry.CERTIFICATE))) {
             notifyListeners(_ -> true);
         } else if (!officeIds.isEmpty()) {

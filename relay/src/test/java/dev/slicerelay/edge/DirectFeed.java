@@ -1,7 +1,5 @@
 package dev.slicerelay.edge;
 
-import java.util.HashMap;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -25,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +48,7 @@ public final class DirectFeed implements AutoCloseable {
     private EdgeOffices offices = EdgeOffices.NONE;
     private Consumer<FeedMessage.Data> dataListener = _ -> {};
     private @Nullable End edgeEnd;
+    private boolean isStepRunning;
     private long clockNanos;
     private long receivedBytes;
     private long parentNanos;
@@ -55,14 +56,28 @@ public final class DirectFeed implements AutoCloseable {
     private long backgroundNanos;
 
     public DirectFeed(Path directory) {
-        parent = new Replica(directory.resolve("parent"), createHub(), createOptions(Runnable::run), Duration.ofDays(1));
-        edge = new AssignedReplica(directory.resolve("edge"), createHub(), createOptions(task -> backgroundNanos += measureNanos(task)), Duration.ofDays(1));
-        edgeHub = new EdgeHub(
-                parent,
-                () -> clockNanos,
-                new SplittableRandom(1),
-                task -> tasks.add(() -> parentNanos += measureNanos(task)));
+        parent =
+                new Replica(directory.resolve("parent"), createHub(), createOptions(Runnable::run), Duration.ofDays(1));
+        edge = new AssignedReplica(
+                directory.resolve("edge"),
+                createHub(),
+                createOptions(task -> backgroundNanos += measureNanos(task)),
+                Duration.ofDays(1));
+        edgeHub = new EdgeHub(parent, () -> clockNanos, new SplittableRandom(1), this::submitParentTask);
         feed = createFeed();
+    }
+
+    /** The helpers that a step starts get threads of their own. */
+    private void submitParentTask(Runnable task) {
+        if (isStepRunning) {
+            ForkJoinPool.commonPool().execute(task);
+            return;
+        }
+        tasks.add(() -> {
+            isStepRunning = true;
+            parentNanos += measureNanos(task);
+            isStepRunning = false;
+        });
     }
 
     private static long measureNanos(Runnable task) {

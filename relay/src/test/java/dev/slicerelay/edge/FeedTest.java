@@ -282,6 +282,30 @@ class FeedTest {
         commitAndCheck();
     }
 
+    /** Several threads convert the batch at the parent and apply it at the edge, whose slots span several words. */
+    @Test
+    void appliesALargeMoveAmongManyOffices() {
+        int officeCount = 300;
+        int itemCount = 20_000;
+        Random random = new Random(1);
+        IntStream.rangeClosed(4, officeCount).forEach(office -> feed.parent.upsertRow(0, 0, encodeRow(office)));
+        feed.commitBatch();
+        feed.setOffices(IntStream.rangeClosed(1, officeCount)
+                .filter(office -> office % 3 > 0)
+                .mapToObj(Integer::toString)
+                .toList());
+        for (int round = 0; round < 3; round++) {
+            for (int id = 0; id < itemCount; id++) {
+                feed.parent.upsertRow(
+                        ITEM, 0, encodeRow(id, 1 + id / 100, createValue(id % 5 == 0 ? id + round : id, 8)));
+            }
+            random.ints(2 * itemCount, 0, 3 * itemCount)
+                    .forEach(share -> feed.parent.upsertRow(
+                            SHARE, 0, encodeRow(share, 1 + random.nextInt(officeCount), share % itemCount)));
+            commitAndCheck();
+        }
+    }
+
     @Test
     void continuesAFirstCopyOnEachNewConnection() {
         IntStream.range(0, 600)

@@ -48,7 +48,7 @@ public final class FeedInspector {
                             schema.getTable(rows.table()),
                             rows.kind() != FeedRecord.RowKind.KEY,
                             rows.values().get(row),
-                            !rows.edits().get(row).added().isEmpty());
+                            rows.edits().addsSlots(rows.editNumbers()[row]));
                 }
             }
             case FeedRecord.Commit commit

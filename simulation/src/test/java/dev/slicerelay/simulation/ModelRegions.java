@@ -1,17 +1,12 @@
 package dev.slicerelay.simulation;
 
 import dev.slicerelay.edge.EdgeOffices;
-import java.util.TreeMap;
-
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The region of each office, and the scopes that follow from them. */
@@ -72,7 +67,8 @@ final class ModelRegions {
             List<SourceState> states = source.getIssuedStates();
             for (int index = states.size() - 1; index >= 0; index--) {
                 for (Membership membership : memberships) {
-                    byte[] image = states.get(index).position.horizon() >= membership.joinHorizon && index < membership.stateLimit
+                    byte[] image = states.get(index).position.horizon() >= membership.joinHorizon
+                                    && index < membership.stateLimit
                             ? states.get(index).getSlice(membership.officeId).get(id)
                             : null;
                     if (image != null && test.test(image)) {

@@ -1,7 +1,5 @@
 package dev.slicerelay.simulation;
 
-import java.util.function.Consumer;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.History;
@@ -23,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A random database with a catalog, a sequence of horizons, a journal and a history of epochs. */
 final class ModelSource {

@@ -167,6 +167,6 @@ public final class EdgeBenchmark {
                 feed.getReceivedBytes() - receivedBytes,
                 (feed.getParentNanos() - parentNanos) / 1e9,
                 (feed.getEdgeNanos() - edgeNanos) / 1e9,
-(feed.getBackgroundNanos() - backgroundNanos) / 1e9);
+                (feed.getBackgroundNanos() - backgroundNanos) / 1e9);
     }
 }

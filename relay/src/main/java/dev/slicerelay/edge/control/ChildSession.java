@@ -1,10 +1,9 @@
 package dev.slicerelay.edge.control;
 
-import dev.slicerelay.edge.EdgeOffices;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.delivery.Link;
+import dev.slicerelay.edge.EdgeOffices;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.AccessMessage;
 import dev.slicerelay.protocol.Message;
@@ -95,8 +94,7 @@ final class ChildSession implements Link.Listener {
                     if (failure != null) {
                         throw new IllegalStateException("cannot send the credentials", failure);
                     } else if (!isClosed) {
-                        feed = feeds.openSession(
-                                identity.holder() + " at " + identity.address(), () -> offices, link);
+                        feed = feeds.openSession(identity.holder() + " at " + identity.address(), () -> offices, link);
                     }
                 }));
         link.schedule(this::onTick, TICK_NANOS);

@@ -1,9 +1,7 @@
 package dev.slicerelay.edge.control;
 
-import dev.slicerelay.edge.EdgeOffices;
-
 import dev.slicerelay.delivery.Link;
-import java.util.Set;
+import dev.slicerelay.edge.EdgeOffices;
 import java.util.function.Supplier;
 
 /** Starts the stream of rows to an authenticated edge. */

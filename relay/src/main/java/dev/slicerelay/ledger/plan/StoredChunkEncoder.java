@@ -1,13 +1,11 @@
 package dev.slicerelay.ledger.plan;
 
-import dev.slicerelay.model.Schema;
-import dev.slicerelay.protocol.Operation;
-import java.util.stream.IntStream;
-
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowColumns;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.store.blocks.PackedBlock;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.IntStream;
 
 /** Encodes one chunk of inserts or deletes from stored versions. It copies packed rows column by column, and builds no image of them. */
 public final class StoredChunkEncoder {
@@ -41,7 +40,9 @@ public final class StoredChunkEncoder {
 
     private StoredChunkEncoder(Table table, Operation operation, RowImages images, long[] addresses, int maxBytes) {
         this.table = table;
-        copiedColumns = operation == Operation.DELETE ? table.keyColumns().stream().mapToInt(Integer::intValue).toArray() : IntStream.range(0, table.columns().size()).toArray();
+        copiedColumns = operation == Operation.DELETE
+                ? table.keyColumns().stream().mapToInt(Integer::intValue).toArray()
+                : IntStream.range(0, table.columns().size()).toArray();
         this.images = images;
         this.addresses = addresses;
         cursor = new RowCursor(images, table.columns());

@@ -1,5 +1,6 @@
 package dev.slicerelay.store.memory;
 
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,10 +38,15 @@ public final class ParallelTasks {
     }
 
     public static void runTasks(int taskCount, int threadCount, TaskRunner runner) {
+        runTasks(taskCount, threadCount, ForkJoinPool.commonPool(), runner);
+    }
+
+    /** Uses {@code helpers} in place of the common pool, as tasks must that may block. It does not wait for a helper that has yet to start. */
+    public static void runTasks(int taskCount, int threadCount, Executor helpers, TaskRunner runner) {
         ParallelTasks tasks = new ParallelTasks(taskCount, runner);
         for (int index = 1; index < Math.min(taskCount, threadCount); index++) {
             int threadIndex = index;
-            ForkJoinPool.commonPool().execute(() -> tasks.runRemainingTasks(threadIndex));
+            helpers.execute(() -> tasks.runRemainingTasks(threadIndex));
         }
         tasks.runRemainingTasks(0);
         tasks.finishedTasks.acquireUninterruptibly(taskCount);

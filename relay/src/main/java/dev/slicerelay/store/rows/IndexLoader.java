@@ -1,12 +1,11 @@
 package dev.slicerelay.store.rows;
 
-import dev.slicerelay.store.memory.ParallelTasks;
-
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.ParallelTasks;
 import java.util.List;
 
 /** Fills an empty {@link KeyIndex} with the rows of a table. The keys wait in temporary memory until their range is known. */
@@ -32,21 +31,26 @@ final class IndexLoader implements AutoCloseable {
 
     /** Adds rows with distinct keys, and returns the first of their consecutive ids. Thread-safe. */
     int addRows(List<byte[]> images) {
+        long[] codes = new long[images.size()];
+        int taskCount = Math.ceilDiv(codes.length, ROWS_PER_TASK);
+        ParallelTasks.runTasks(taskCount, task -> computeCodes(images, task * ROWS_PER_TASK, codes));
+        int firstId = addCodes(codes);
+        ParallelTasks.runTasks(taskCount, task -> {
+            int start = task * ROWS_PER_TASK;
+            blocks.addRows(firstId + start, images.subList(start, Math.min(codes.length, start + ROWS_PER_TASK)));
+        });
+        return firstId;
+    }
+
+    private void computeCodes(List<byte[]> images, int start, long[] codes) {
         RowReader reader = new RowReader(table.columns());
         int keyColumn = table.keyColumns().getFirst();
-        long[] codes = new long[images.size()];
-        for (int index = 0; index < codes.length; index++) {
+        for (int index = start; index < Math.min(codes.length, start + ROWS_PER_TASK); index++) {
             reader.wrap(images.get(index));
             codes[index] = !hasIntegerKey
                     ? KeyMap.computeLoadedHash(RowWriter.encodeKey(table, reader))
                     : reader.isNull(keyColumn) ? KeyMap.NOT_INTEGER : KeyMap.toInteger(reader.getLong(keyColumn));
         }
-        int firstId = addCodes(codes);
-        ParallelTasks.runTasks(Math.ceilDiv(codes.length, ROWS_PER_TASK), task -> {
-            int start = task * ROWS_PER_TASK;
-            blocks.addRows(firstId + start, images.subList(start, Math.min(codes.length, start + ROWS_PER_TASK)));
-        });
-        return firstId;
     }
 
     private synchronized int addCodes(long[] codes) {

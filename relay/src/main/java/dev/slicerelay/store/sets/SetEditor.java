@@ -1,17 +1,12 @@
 package dev.slicerelay.store.sets;
 
-import java.util.function.IntUnaryOperator;
-
-/** Applies {@link SlotEdit}s to stored sets other than {@link OfficeSets#ALL}, on the thread of one {@link Worker}. */
+/** Applies {@link SlotEdits} to stored sets other than {@link OfficeSets#ALL}, on the thread of one {@link Worker}. */
 public final class SetEditor {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final SetStore sets;
     private final SetInterner interner;
     private long[] words = {};
-    private SlotEdit lastEdit = SlotEdit.CLEAR;
-    private long[] removed = {};
-    private long[] added = {};
 
     /** The slot limit of {@code sets} must include every slot that an edit adds. */
     public SetEditor(SetStore sets, Worker worker) {
@@ -20,23 +15,12 @@ public final class SetEditor {
     }
 
     /** Computes the members of {@code set} after {@code edit}, and returns their hash, or 0 if they are fewer than two. */
-    public int applyEdit(int set, SlotEdit edit) {
+    public int applyEdit(int set, SlotEdits edits, int edit) {
         words = sets.clearBitmap(words);
-        if (!edit.replaces()) {
+        if (!edits.getForm().replaces()) {
             sets.addWords(set, words);
         }
-        if (!edit.equals(lastEdit)) {
-            lastEdit = edit;
-            removed = edit.removed().toLongArray();
-            added = edit.added().toLongArray();
-        }
-        for (int index = 0; index < Math.min(removed.length, words.length); index++) {
-            words[index] &= ~removed[index];
-        }
-
-        for (int index = 0; index < added.length; index++) {
-            words[index] |= added[index];
-        }
+        edits.applyEdit(edit, words);
         long hash = 0;
         int memberCount = 0;
         for (long word : words) {

@@ -1,81 +1,92 @@
 package dev.slicerelay.store.sets;
 
-import org.jspecify.annotations.Nullable;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Restricts office sets to the slots of a {@link SlotMapping}, for one thread, which excludes the writer during each call. The <em>leaves</em> of
- * a union are its direct and indirect parts that are no unions. Any other set is its own leaf.
+ * Restricts office sets to the slots of a {@link SlotMapping}, for one thread, which excludes the writer during each call. Targets are bitmaps of
+ * {@link SlotMapping#getTargetWordCount} words. The <em>leaves</em> of a union are its direct and indirect parts that are no unions. Any other set
+ * is its own leaf.
  */
 public final class SetProjection {
     private static final int MAX_CACHED_SET_COUNT = 1 << 14;
-    private static final BitSet NO_SLOTS = new BitSet();
 
     private final SetStore sets;
     private final SlotMapping mapping;
-    private final long[] words;
+    private final long[] slotWords;
+    private final long[] noTargets;
+    private final long[] allTargets;
     private final IntArrayList unvisitedParts = new IntArrayList();
 
     /** Has only leaves that several rows or unions share. */
-    private final Int2ObjectOpenHashMap<BitSet> cachedSets = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<long[]> cachedLeaves = new Int2ObjectOpenHashMap<>();
 
-    private final Int2ObjectOpenHashMap<BitSet> singletons = new Int2ObjectOpenHashMap<>();
     private long cachedReclaimCount;
+
+    /** The last leaf that {@link #cachedLeaves} lacked, and its targets. */
     private int lastLeaf = OfficeSets.EMPTY;
-    private BitSet lastTargets = NO_SLOTS;
+
+    private final long[] lastTargets;
+    private long visitCount;
 
     SetProjection(SetStore sets, SlotMapping mapping) {
         this.sets = sets;
         this.mapping = mapping;
-        words = new long[mapping.getSlotWords().length];
+        slotWords = new long[mapping.getSlotWords().length];
+        noTargets = new long[mapping.getTargetWordCount()];
+        lastTargets = noTargets.clone();
+        allTargets = mapping.getTargets().toLongArray();
     }
 
-    /** Returns false only if {@link #projectSet} would be empty. It reads no set. */
+    /** Returns false only if {@code set} has no mapped member. It reads no set. */
     public boolean mayHaveTargets(int set) {
         return set >= SetStore.FIRST_STORED_SET
                 || set == OfficeSets.ALL
                 || mapping.findTarget(SetStore.getSlot(set)) != SlotMapping.UNMAPPED;
     }
 
-    /** Returns the targets of the members of {@code set}. The caller must not modify them. */
-    public BitSet projectSet(int set) {
-        expireCache();
-        BitSet leafTargets = findLeafTargets(set);
-        if (leafTargets != null) {
-            return leafTargets;
-        }
-        BitSet targets = new BitSet(mapping.getTargets().length());
-        var _ = matchesAnyLeaf(set, leaf -> {
-            targets.or(leaf);
+    /** Overwrites {@code targets} with those of the members of {@code set}. */
+    public void projectSet(int set, long[] targets) {
+        Arrays.fill(targets, 0);
+        var _ = findLeaf(set, leaf -> {
+            for (int index = 0; index < leaf.length; index++) {
+                targets[index] |= leaf[index];
+            }
             return false;
         });
-        return targets;
     }
 
-    /** Returns whether {@code test} accepts the targets of a leaf of {@code set}. It skips leaves without any, and must not call this object. */
-    public boolean matchesAnyLeaf(int set, Predicate<BitSet> test) {
-        return findLeaf(set, test) != OfficeSets.EMPTY;
-    }
-
-    /** As {@link #matchesAnyLeaf}, but returns the accepted leaf, or {@link OfficeSets#EMPTY}. */
-    public int findLeaf(int set, Predicate<BitSet> test) {
-        expireCache();
+    /**
+     * Returns a leaf of {@code set} whose targets pass {@code test}, or {@link OfficeSets#EMPTY}. The test sees no leaf without targets. It must
+     * neither keep nor modify its argument, nor call this object.
+     */
+    @SuppressWarnings("ReferenceEquality") // Leaves without targets share one array.
+    public int findLeaf(int set, Predicate<long[]> test) {
+        if (cachedReclaimCount != sets.getReclaimCount() || cachedLeaves.size() > MAX_CACHED_SET_COUNT) {
+            cachedReclaimCount = sets.getReclaimCount();
+            cachedLeaves.clear();
+            lastLeaf = OfficeSets.EMPTY;
+        }
         unvisitedParts.clear();
         unvisitedParts.add(set);
-        while (!unvisitedParts.isEmpty()) {
+        for (; !unvisitedParts.isEmpty(); visitCount++) {
             int part = unvisitedParts.popInt();
-            BitSet targets = findLeafTargets(part);
+            long[] targets = findLeafTargets(part);
             if (targets == null) {
                 sets.appendParts(part, unvisitedParts);
-            } else if (!targets.isEmpty() && test.test(targets)) {
+            } else if (targets != noTargets && test.test(targets)) {
                 return part;
             }
         }
         return OfficeSets.EMPTY;
+    }
+
+    /** Returns how many sets and parts all calls have read, as a measure of their time. */
+    public long getVisitCount() {
+        return visitCount;
     }
 
     /** Returns whether {@code set} is {@code part}, or a union with that direct part. It reads no part. */
@@ -88,39 +99,33 @@ public final class SetProjection {
         return unvisitedParts.contains(part);
     }
 
-    private void expireCache() {
-        if (cachedReclaimCount != sets.getReclaimCount() || cachedSets.size() > MAX_CACHED_SET_COUNT) {
-            cachedReclaimCount = sets.getReclaimCount();
-            cachedSets.clear();
-            lastLeaf = OfficeSets.EMPTY;
-        }
-    }
-
     /** Returns null for a union. */
-    private @Nullable BitSet findLeafTargets(int set) {
-        if (!mayHaveTargets(set)) {
-            return NO_SLOTS;
+    private long @Nullable [] findLeafTargets(int set) {
+        if (!mayHaveTargets(set) || allTargets.length == 0) {
+            return noTargets;
         } else if (set == OfficeSets.ALL) {
-            return mapping.getTargets();
+            return allTargets;
+        } else if (set == lastLeaf) {
+            return lastTargets;
         } else if (set < SetStore.FIRST_STORED_SET) {
-            return singletons.computeIfAbsent(set, _ -> createSingleton(set));
-        }
-        BitSet targets = set == lastLeaf ? lastTargets : cachedSets.get(set);
-        if (targets == null && !sets.isUnion(set)) {
-            sets.copyWords(set, words);
-            targets = mapping.mapSlots(words);
-            if (sets.isShared(set)) {
-                cachedSets.put(set, targets);
-            }
+            int target = mapping.findTarget(SetStore.getSlot(set));
+            Arrays.fill(lastTargets, 0);
+            lastTargets[target / Long.SIZE] = 1L << target;
             lastLeaf = set;
-            lastTargets = targets;
+            return lastTargets;
         }
-        return targets;
+        long[] targets = cachedLeaves.get(set);
+        return targets != null || sets.isUnion(set) ? targets : projectLeaf(set);
     }
 
-    private BitSet createSingleton(int set) {
-        BitSet targets = new BitSet();
-        targets.set(mapping.findTarget(SetStore.getSlot(set)));
-        return targets;
+    private long[] projectLeaf(int set) {
+        sets.copyWords(set, slotWords);
+        mapping.mapSlots(slotWords, lastTargets);
+        boolean isEmpty = Arrays.equals(lastTargets, noTargets);
+        lastLeaf = isEmpty ? OfficeSets.EMPTY : set;
+        if (sets.isShared(set)) {
+            cachedLeaves.put(set, isEmpty ? noTargets : lastTargets.clone());
+        }
+        return isEmpty ? noTargets : lastTargets;
     }
 }

@@ -37,16 +37,18 @@ public final class SlotMapping {
         return firstTarget;
     }
 
-    /** Returns the targets of the slots in {@code words}, which are at least as many as {@link #getSlotWords}. */
-    BitSet mapSlots(long[] words) {
-        long[] targetWords = new long[targets.length() / Long.SIZE + 2];
+    /** Overwrites {@code targetWords} with the targets of the slots in {@code words}, which are as many as {@link #getSlotWords}. */
+    void mapSlots(long[] words, long[] targetWords) {
+        Arrays.fill(targetWords, 0);
         for (int index = 0; index < slotWords.length; index++) {
             long word = words[index] & slotWords[index];
             int firstTarget = firstTargets[index];
             if (word != 0 && firstTarget != UNMAPPED) {
                 long bits = Long.compress(word, slotWords[index]);
                 targetWords[firstTarget / Long.SIZE] |= bits << firstTarget;
-                targetWords[firstTarget / Long.SIZE + 1] |= bits >>> 1 >>> ~firstTarget;
+                // No bit is carried beyond the last word.
+                targetWords[Math.min(firstTarget / Long.SIZE + 1, targetWords.length - 1)] |=
+                        bits >>> 1 >>> ~firstTarget;
                 continue;
             }
             for (; word != 0; word &= word - 1) {
@@ -54,7 +56,6 @@ public final class SlotMapping {
                 targetWords[target / Long.SIZE] |= 1L << target;
             }
         }
-        return BitSet.valueOf(targetWords);
     }
 
     /** Returns the target of {@code slot}, or {@link #UNMAPPED}. */
@@ -70,6 +71,11 @@ public final class SlotMapping {
     /** Returns {@link #getSlots} as words. */
     public long[] getSlotWords() {
         return slotWords;
+    }
+
+    /** Returns the length of a bitmap of targets. */
+    public int getTargetWordCount() {
+        return Math.ceilDiv(targets.length(), Long.SIZE);
     }
 
     public BitSet getTargets() {
