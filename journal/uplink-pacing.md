@@ -81,3 +81,19 @@ at 0.67 of the network's time instead of 0.6. Live deliveries enter the window b
 
 **Limits.** A slow link waits for the fast ones with earlier deadlines, now on any network that they fill. Giving every transfer its first five steps at once would find the slow
 links, but those 43 MB are a second of a relay's share of 1 Gbit/s. A queue that is shorter than the target gives no signal. Offices of 0.3.0 answer no pings, so their transfers share the network equally.
+
+## A relay that its host pauses
+
+In one of six moves behind 1 Gbit/s, the last tenth of the offices needed 18 s more. One relay had lost 27% of its CPU to its host, and had sent 476 MB when the others
+had sent 628 and 721. It then sent at about 11 MB/s, which is one or two transfers. Nothing traced that run, so the cause is inferred.
+
+A pause delays the pings and lowers the measured rate in the same round, which defeats the rule that compares the two. Each such round shrank the window, and also restarted the seven round trips
+that growth needs. A trace of a relay that signals stopped for 27% of the time showed its window between 2 and 7. A decrease now takes the largest size that any of eight measurements gives.
+
+| Model, with 40% of one relay's rounds disturbed | Before | 6 measurements | 8 |
+|---|---|---|---|
+| Its share beside two other relays | 4% | 19% | above 25% |
+| Use of the uplink when it is alone | 92% | above 95% | above 95% |
+
+On the rig, with that relay, 400 Mbit/s and bytes for 10.2 s, the difference is within the noise: 14.0 and 11.4 s, and 13.4 and 11.4 s, against 13.3 and 11.8 s before. The rig did not reproduce the long tail.
+A real queue is now answered after 0.4 s instead of 0.05.

@@ -130,6 +130,11 @@ public final class DeliveryHub implements SessionAcceptor {
         loopFactory.setHeadWithheld(offices, headHorizon);
     }
 
+    /** Returns the throttle of an edge's feed on {@code link}, whose thread runs {@code resumeHandler}. */
+    public FeedThrottle createFeedThrottle(Link link, Runnable resumeHandler) {
+        return loopFactory.createFeedThrottle(link, resumeHandler);
+    }
+
     /** States whether the capture thread is writing a batch to the store. */
     public void setApplyingBatch(boolean isApplying) {
         readiness.setApplyingBatch(isApplying);

@@ -47,6 +47,16 @@ final class DeliveryLoopFactory {
         policyState = PolicyState.fromPolicy(policy);
     }
 
+    FeedThrottle createFeedThrottle(Link link, Runnable resumeHandler) {
+        return new FeedThrottle(
+                services.schedulers(),
+                services.runtime()::getNanos,
+                services.options().turnBytes(),
+                link,
+                link::schedule,
+                resumeHandler);
+    }
+
     DeliveryLoop createLoop(OfficeConnection office, Ledger ledger, SessionSchema schema) {
         DeliveryRuntime runtime = services.runtime();
         DeliveryOptions options = services.options();

@@ -32,7 +32,7 @@ final class TransferThrottle {
     private static final long DEADLINE_NANOS_PER_ROW = 20_000;
 
     /** The first steps of a transfer with so few upserts precede the large transfers on the uplink. */
-    private static final long SMALL_UPSERT_COUNT = 32_768;
+    static final long SMALL_UPSERT_COUNT = 32_768;
 
     /** A move gets the uplink before the loads and catch-ups that began up to this long before it. */
     private static final long BULK_DELAY_NANOS = Duration.ofHours(1).toNanos();

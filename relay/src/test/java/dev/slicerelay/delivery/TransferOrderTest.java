@@ -101,6 +101,36 @@ class TransferOrderTest {
         assertThat(listEndSeconds(gainers).getLast()).isLessThan(0.15 + 48 * GAINER_BYTES / NETWORK_BYTES_PER_SECOND);
     }
 
+    @Test
+    void feedOfAnEdgeOvertakesEarlierGainersAndReleasesItsAdmission() {
+        List<ModelTransfer> gainers = startGainers(134, FAST_BYTES_PER_SECOND);
+        runFor(0.5);
+        int[] resumeCount = {0};
+        FeedThrottle feed = new FeedThrottle(
+                schedulers,
+                () -> nowNanos,
+                STEP_BYTES,
+                task -> timers.add(new Timer(nowNanos, task)),
+                (task, delayNanos) -> timers.add(new Timer(nowNanos + delayNanos, task)),
+                () -> resumeCount[0]++);
+        assertThat(feed.tryAcquireBytes(STEP_BYTES, false)).isTrue();
+        assertThat(feed.tryAcquireBytes(STEP_BYTES, false)).isFalse();
+        runFor(0.02);
+        assertThat(resumeCount[0]).isOne();
+        for (int step = 0; step < 50; step++) {
+            assertThat(feed.tryAcquireBytes(STEP_BYTES, false)).isTrue();
+        }
+        feed.endBurst();
+
+        assertThat(feed.tryAcquireBytes(STEP_BYTES, true)).isTrue();
+        assertThat(feed.tryAcquireBytes(STEP_BYTES, true)).isFalse();
+        runFor(1);
+        assertThat(resumeCount[0]).as("a load follows the move").isOne();
+        runFor(2);
+        assertThat(resumeCount[0]).isEqualTo(2);
+        assertThat(listEndSeconds(gainers).getLast()).isLessThan(1.03 * 134 * GAINER_BYTES / NETWORK_BYTES_PER_SECOND);
+    }
+
     private List<ModelTransfer> startGainers(int count, double bytesPerSecond) {
         return IntStream.range(0, count)
                 .mapToObj(index -> startTransfer(GAINER_BYTES, GAINER_BYTES / ROW_BYTES + index, bytesPerSecond))
