@@ -2,7 +2,6 @@ package dev.slicerelay.cli;
 
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Warning;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -23,18 +22,6 @@ final class Formats {
     /** Returns {@code count} and the singular or regular plural of {@code noun}. */
     static String formatCount(long count, String noun) {
         return formatNumber(count) + " " + noun + (count == 1 ? "" : "s");
-    }
-
-    static String formatMillis(long millis) {
-        Duration duration = Duration.ofMillis(millis);
-        if (duration.toDays() > 0) {
-            return duration.toDays() + " d " + duration.toHoursPart() + " h";
-        } else if (duration.toHours() > 0) {
-            return duration.toHours() + " h " + duration.toMinutesPart() + " min";
-        } else if (duration.toMinutes() > 0) {
-            return duration.toMinutes() + " min " + duration.toSecondsPart() + " s";
-        }
-        return millis < 1000 ? millis + " ms" : String.format(Locale.ROOT, "%.1f s", millis / 1000.0);
     }
 
     static String formatConstant(Enum<?> constant) {

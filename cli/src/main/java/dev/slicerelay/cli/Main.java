@@ -57,6 +57,7 @@ public final class Main {
                 OfficeCommand.class,
                 StatusCommand.class,
                 WaitCommand.class,
+                MovesCommand.class,
                 PauseCommand.Pause.class,
                 PauseCommand.Resume.class,
                 ParkedCommand.class,

@@ -1,5 +1,6 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.admin.Durations;
 import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.FleetSummary;
@@ -94,7 +95,7 @@ final class StatusCommand extends SourceCommand {
     private static String formatSummary(FleetSummary summary) {
         return "Offices: " + formatStateCounts(summary.officeCounts())
                 + "\nRelays: " + formatStateCounts(summary.relayCounts())
-                + "\nWorst lag: " + Formats.formatMillis(summary.worstLagMillis())
+                + "\nWorst lag: " + Durations.formatMillis(summary.worstLagMillis())
                 + "\nRows: " + Formats.formatNumber(summary.parkedCount()) + " parked, "
                 + Formats.formatNumber(summary.heldCount()) + " held, "
                 + Formats.formatNumber(summary.retainedCount()) + " retained";
@@ -110,11 +111,11 @@ final class StatusCommand extends SourceCommand {
         FleetStatus.OldestTransaction oldest = capture.oldestTransaction();
         return "Horizon: " + capture.horizon()
                 + "\nJournal: " + ByteCounts.formatBytes(capture.journalBytes()) + ", age "
-                + Formats.formatMillis(capture.journalAgeMillis())
+                + Durations.formatMillis(capture.journalAgeMillis())
                 + "\nOldest open transaction: "
                 + (oldest == null
                         ? "none"
-                        : Formats.formatMillis(oldest.ageMillis())
+                        : Durations.formatMillis(oldest.ageMillis())
                                 + (oldest.pid() == 0 ? " (prepared)" : " (pid " + oldest.pid() + ")"));
     }
 
@@ -178,7 +179,7 @@ final class StatusCommand extends SourceCommand {
             details.add(office.pauseReason());
         }
         if (office.silenceMillis() > 0) {
-            details.add("silent for " + Formats.formatMillis(office.silenceMillis()));
+            details.add("silent for " + Durations.formatMillis(office.silenceMillis()));
         }
         if (office.expectedRowCount() > 0 && office.state() != OfficeStatus.State.LIVE) {
             details.add("sent " + Formats.formatNumber(office.sentRowCount()) + " of "

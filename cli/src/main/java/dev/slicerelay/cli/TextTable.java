@@ -1,5 +1,6 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.admin.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ final class TextTable {
         for (int index = 0; index < values.length; index++) {
             String cell = switch (values[index]) {
                 case Long number -> Formats.formatNumber(number);
-                case Duration duration -> Formats.formatMillis(duration.toMillis());
+                case Duration duration -> Durations.formatMillis(duration.toMillis());
                 case Enum<?> constant -> Formats.formatConstant(constant);
                 case Object other -> Formats.escapeControls(other.toString());
             };

@@ -1,5 +1,6 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.admin.Durations;
 import dev.slicerelay.admin.OfficeWaiter;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
@@ -84,7 +85,7 @@ final class WaitCommand extends SourceCommand {
         }
         return (outcome.pending().isEmpty()
                         ? "No office is connected."
-                        : "Timed out after " + Formats.formatMillis(timeout.toMillis())
+                        : "Timed out after " + Durations.formatMillis(timeout.toMillis())
                                 + ". Offices that have not applied horizon " + outcome.horizon() + ": "
                                 + Formats.formatList(outcome.pending()))
                 + "\n"

@@ -276,7 +276,11 @@ public sealed interface Message {
             @Nullable String removedTableName) implements Message {}
 
     /** Confirms that a delivery is durable. An office that fails to apply one closes the connection instead. */
-    record Ack(OfficeReport report) implements Message {}
+    record Ack(OfficeReport report, @Nullable ApplyReport apply) implements Message {
+        public Ack(OfficeReport report) {
+            this(report, null);
+        }
+    }
 
     /** Reports a change between deliveries, such as the result of a retry. */
     record Status(OfficeReport report) implements Message {}

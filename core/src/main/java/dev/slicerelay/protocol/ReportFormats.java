@@ -14,8 +14,19 @@ final class ReportFormats {
             new MessageFormat<>(
                     11,
                     Ack.class,
-                    (m, output) -> output.writeRecord(m.report(), ReportFormats::writeReport),
-                    input -> new Ack(input.readRecord(ReportFormats::readReport))),
+                    (m, output) -> output.writeRecord(m.report(), ReportFormats::writeReport)
+                            .writeTagged(
+                                    1,
+                                    m.apply(),
+                                    (apply, field) -> field.writeFields(
+                                            apply.applyMillis(), apply.queuedMillis(), apply.slowPath())),
+                    input -> new Ack(
+                            input.readRecord(ReportFormats::readReport),
+                            input.readTagged(
+                                            1,
+                                            field -> new ApplyReport(
+                                                    field.readLong(), field.readLong(), field.readString()))
+                                    .orElse(null))),
             new MessageFormat<>(
                     12,
                     Status.class,

@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.protocol.ApplyReport;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.PartialChunk;
 import java.time.Instant;
@@ -45,6 +46,11 @@ final class DeliveryReceiver {
     private @Nullable Reception reception;
     private @Nullable StreamingApply streaming;
     private long lastChunkMillis;
+
+    /** When the last Commit arrived, and when its delivery got its turn. */
+    private long commitMillis;
+
+    private long turnMillis;
 
     /** Completing a partial chunk needs the database, so the delivery is then applied only when it has arrived. */
     private boolean hasPartialChunk;
@@ -251,18 +257,29 @@ final class DeliveryReceiver {
         if (to.epoch() == from.epoch() && to.horizon() < from.horizon()) {
             throw new MalformedDataException("a delivery goes backwards from " + from + " to " + to);
         }
+        commitMillis = environment.monotonicMillis().getAsLong();
+        turnMillis = commitMillis;
         if (streaming == null || !streaming.commitDelivery(to)) {
-            wrapInTurn(
-                            spool.getRowCount(),
-                            () -> false,
-                            () -> database.applyDelivery(
-                                    completed.schema(), from, () -> to, spool, spool.getRowCount()))
+            wrapInTurn(spool.getRowCount(), () -> false, () -> {
+                        turnMillis = environment.monotonicMillis().getAsLong();
+                        database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount());
+                    })
                     .run();
         }
         hasCommittedOnConnection = true;
         AppliedDelivery delivery = describeDelivery(to);
         discardTransfer();
         return delivery;
+    }
+
+    /** Describes {@code delivery}, which {@link #commitDelivery} has just returned, if it is large. */
+    @Nullable
+    ApplyReport createApplyReport(AppliedDelivery delivery) {
+        String slowPath = database.pollSlowPath();
+        return delivery.rowCount() < ApplyReport.MIN_ROW_COUNT
+                ? null
+                : new ApplyReport(
+                        environment.monotonicMillis().getAsLong() - commitMillis, turnMillis - commitMillis, slowPath);
     }
 
     /** Returns the received delivery as if it had just been committed at {@code to}. */

@@ -378,7 +378,7 @@ public final class OfficeSession implements AutoCloseable {
         backoff.recordCommit();
         refreshReport();
         requireWelcomed().exceptions().sendChanges(report, getNowMillis());
-        requireWelcomed().link().send(new Message.Ack(report));
+        requireWelcomed().link().send(new Message.Ack(report, receiver.createApplyReport(delivery)));
         outbox.onCommit();
     }
 

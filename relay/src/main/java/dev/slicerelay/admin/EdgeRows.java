@@ -87,6 +87,7 @@ final class EdgeRows {
                         .filter(page -> isInScope(page.key()))
                         .map(this::checkPage)
                         .toList());
+            case StateRequest.StoreDeliveries(List<StateStore.DeliveryRow> rows) -> storeDeliveries(rows);
             case StateRequest.StoreRelay(RelayReport newReport, boolean isRunning) -> {
                 report = requireNonNull(newReport);
                 running = isRunning;
@@ -150,6 +151,19 @@ final class EdgeRows {
                         entry -> entry.getValue().createdMicros() > supersededMicros
                                 ? entry.getValue()
                                 : Position.NONE)));
+    }
+
+    /** A delivery to a future horizon would hide the office's later ones, after it has left the scope too. */
+    private void storeDeliveries(List<StateStore.DeliveryRow> rows) throws SQLException {
+        long lastHorizon = Sql.queryLong(store.connection(), "SELECT max(number) FROM slicerelay.horizon");
+        store.storeDeliveries(rows.stream()
+                .filter(row -> isInScope(row.key()) && row.toHorizon() <= lastHorizon)
+                .map(row -> new StateStore.DeliveryRow(
+                        row.key(),
+                        row.fromHorizon(),
+                        row.toHorizon(),
+                        row.report().applyLimits()))
+                .toList());
     }
 
     /** A session from the future would hide the office's later ones. */

@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
 import java.util.List;
@@ -23,6 +24,11 @@ public interface NodeOperations {
 
     /** Returns the latest horizon at which the office's slice is known to be as at {@code position}. Never blocks. */
     Position skipUnrelatedHorizons(String officeId, Position position);
+
+    /** Returns the ledger of a central relay that has loaded its store. */
+    default Optional<Ledger> findLedger() {
+        return Optional.empty();
+    }
 
     /** Makes the office send its exception list again, if it is connected to this relay. */
     default void requestExceptionList(String key) {}

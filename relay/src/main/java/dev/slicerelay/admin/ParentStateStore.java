@@ -127,6 +127,11 @@ public final class ParentStateStore {
         }
 
         @Override
+        public void storeDeliveries(List<DeliveryRow> rows) throws IOException {
+            sendRequest(new StateRequest.StoreDeliveries(rows));
+        }
+
+        @Override
         public void storeRelay(RelayReport report, boolean running) throws IOException {
             sendRequest(new StateRequest.StoreRelay(report, running));
         }

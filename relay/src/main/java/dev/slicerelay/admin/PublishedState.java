@@ -21,7 +21,7 @@ final class PublishedState {
     private static final String READ_SESSIONS = loadQuery("read-sessions.sql");
 
     /** Numbers sort by value. */
-    private static final Comparator<String> KEY_ORDER = Comparator.<String>comparingInt(
+    static final Comparator<String> KEY_ORDER = Comparator.<String>comparingInt(
                     key -> DeviceId.parseKey(key).officeId().length())
             .thenComparing(Comparator.naturalOrder());
 

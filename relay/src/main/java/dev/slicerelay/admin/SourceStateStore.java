@@ -115,6 +115,41 @@ record SourceStateStore(Connection connection, String relay, StatePublisher.Poll
     }
 
     @Override
+    public void storeMoves(List<MoveReport> moves) throws SQLException {
+        if (hasMoveTables(connection)) {
+            for (MoveReport move : moves) {
+                Sql.executeUpdate(
+                        connection,
+                        loadStatement("store-move.sql"),
+                        move.position().horizon(),
+                        move.position().createdMicros(),
+                        move.offices().size(),
+                        Json.formatValue(move));
+            }
+            Sql.executeUpdate(connection, loadStatement("prune-moves.sql"));
+        }
+    }
+
+    @Override
+    public void storeDeliveries(List<DeliveryRow> rows) throws SQLException {
+        if (hasMoveTables(connection)) {
+            Sql.executeUpdate(
+                    connection,
+                    loadStatement("store-deliveries.sql"),
+                    rows.stream().map(DeliveryRow::key).toArray(String[]::new),
+                    rows.stream().mapToLong(DeliveryRow::toHorizon).toArray(),
+                    rows.stream().mapToLong(DeliveryRow::fromHorizon).toArray(),
+                    rows.stream().map(row -> Json.formatValue(row.report())).toArray(String[]::new),
+                    relay);
+        }
+    }
+
+    /** Source format 6 lacks them. */
+    static boolean hasMoveTables(Connection connection) throws SQLException {
+        return Sql.queryOneRow(connection, loadStatement("has-move-tables.sql"), row -> row.getBoolean(1));
+    }
+
+    @Override
     public void storeRelay(RelayReport report, boolean running) throws SQLException {
         Sql.executeUpdate(connection, STORE_RELAY, relay, Json.formatValue(report), running);
     }

@@ -2,8 +2,10 @@ package dev.slicerelay.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.delivery.LargeDelivery;
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Endpoint;
@@ -44,6 +46,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private final StateStore.Opener opener;
     private final ExceptionQueue exceptions = new ExceptionQueue();
     private final DeliveryStatistics statistics = new DeliveryStatistics();
+    private final MoveRecorder moves = new MoveRecorder();
     private final Map<String, SessionTable.Observation> closedSessions = new ConcurrentHashMap<>();
     private final Map<String, StateStore.RefusedRemoval> refusedRemovals = new ConcurrentHashMap<>();
     private final Semaphore wakeup = new Semaphore(0);
@@ -113,6 +116,11 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     @Override
     public void onDelivered(long rowCount, long byteCount, long lagMillis) {
         statistics.recordDelivery(rowCount, byteCount, lagMillis);
+    }
+
+    @Override
+    public void onLargeDelivery(LargeDelivery delivery) {
+        moves.addDelivery(delivery);
     }
 
     @Override
@@ -213,6 +221,12 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
                 .map(key -> requireNonNull(closedSessions.remove(key)))
                 .toList();
         List<SessionStatus> open = running ? operations.listSessions() : List.of();
+        // Once a session's row shows that the office has applied a move, the move and its delivery are stored too.
+        Ledger ledger = operations.findLedger().orElse(null);
+        if (ledger != null) {
+            moves.storeMoves(store, ledger, clock);
+        }
+        moves.storeDeliveries(store, clock);
         boolean closedByRelay =
                 stopping || !state.ready() || !operations.getState().ready();
         if (!ended.isEmpty()) {

@@ -13,6 +13,7 @@ import java.util.Map;
     @JsonSubTypes.Type(StateRequest.BeginSessions.class),
     @JsonSubTypes.Type(StateRequest.StoreSessions.class),
     @JsonSubTypes.Type(StateRequest.StorePages.class),
+    @JsonSubTypes.Type(StateRequest.StoreDeliveries.class),
     @JsonSubTypes.Type(StateRequest.StoreRelay.class),
     @JsonSubTypes.Type(StateRequest.PauseForRemoval.class),
     @JsonSubTypes.Type(StateRequest.AcknowledgeControl.class)
@@ -25,6 +26,8 @@ public sealed interface StateRequest {
     record StoreSessions(List<StateStore.SessionRow> rows) implements StateRequest {}
 
     record StorePages(List<StateStore.PageRows> pages) implements StateRequest {}
+
+    record StoreDeliveries(List<StateStore.DeliveryRow> rows) implements StateRequest {}
 
     record StoreRelay(RelayReport report, boolean running) implements StateRequest {}
 

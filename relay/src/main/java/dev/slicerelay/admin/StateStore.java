@@ -58,6 +58,9 @@ interface StateStore {
     /** See {@link PauseStore#pauseForRemoval}. */
     record RefusedRemoval(String key, Position position, long targetHorizon, String description) {}
 
+    /** A row of {@code large_delivery}. */
+    record DeliveryRow(String key, long fromHorizon, long toHorizon, DeliveryReport report) {}
+
     Poll pollSource(long relayHorizon) throws SQLException, IOException;
 
     /** Closes the sessions that an earlier process or connection of this node left open. */
@@ -70,6 +73,11 @@ interface StateStore {
 
     /** Storing a page again has no effect. */
     void storePages(List<PageRows> pages) throws SQLException, IOException;
+
+    /** Only a central relay calls this. As {@link #storeDeliveries}, it stores nothing twice, and nothing on source format 6. */
+    default void storeMoves(List<MoveReport> moves) throws SQLException, IOException {}
+
+    void storeDeliveries(List<DeliveryRow> rows) throws SQLException, IOException;
 
     void storeRelay(RelayReport report, boolean running) throws SQLException, IOException;
 

@@ -195,8 +195,9 @@ final class DeliveryLoop {
         }
     }
 
-    void onAck(OfficeReport report) {
-        Transfer transfer = sender.finishTransfer(report.position());
+    void onAck(Message.Ack ack) {
+        OfficeReport report = ack.report();
+        Transfer transfer = sender.finishTransfer(ack);
         if (transfer.getSentRowCount() > 0) {
             services.observer()
                     .onDelivered(

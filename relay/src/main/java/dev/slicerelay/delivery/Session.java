@@ -183,7 +183,7 @@ final class Session implements Link.Listener {
             case Message.Ack ack
             when state instanceof Serving serving -> {
                 report = ack.report();
-                serving.loop().onAck(report);
+                serving.loop().onAck(ack);
             }
             case Message.RemovalRefused refusal
             when state instanceof Serving serving -> serving.loop().onRemovalRefused(refusal);

@@ -17,6 +17,9 @@ public interface SessionObserver {
     /** Reports an acknowledged delivery. */
     void onDelivered(long rowCount, long byteCount, long lagMillis);
 
+    /** Follows {@link #onDelivered}. */
+    default void onLargeDelivery(LargeDelivery delivery) {}
+
     /** Requests the pause of an office at {@code position}, whose delivery to {@code target} has the excessive {@code removal}. */
     default void onRemovalRefused(String key, Position position, Position target, String removal) {}
 

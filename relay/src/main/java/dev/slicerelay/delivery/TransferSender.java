@@ -8,6 +8,7 @@ import dev.slicerelay.delivery.DeliveryState.AwaitingTurn;
 import dev.slicerelay.delivery.DeliveryState.AwaitingWritable;
 import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.ApplyReport;
 import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.ProtocolViolationException;
@@ -57,6 +58,8 @@ final class TransferSender {
     /** Whether the transfer is slow enough that its office should be able to continue it elsewhere. That costs a scan of its rows. */
     private boolean reportsProgress;
 
+    private LargeDelivery.Kind kind = LargeDelivery.Kind.FIRST;
+    private long idleNanos;
     private long beginNanos;
     private long beginByteCount;
     private long queuedNanos;
@@ -88,6 +91,7 @@ final class TransferSender {
                 () -> machine.isIdle() || machine.getState() instanceof AwaitingTurn);
         connectionHorizon = slice.getSchema().firstHorizon();
         lastCommitNanos = runtime.getNanos();
+        idleNanos = lastCommitNanos;
         omissionStartNanos = lastCommitNanos + (office.hello().report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
     }
 
@@ -127,6 +131,7 @@ final class TransferSender {
         machine.setPhase(transfer.getPhase());
         expectedRowCount = begin.expectedRowCount();
         throttle = createThrottle(transfer);
+        kind = classifyTransfer(transfer, begin);
         beginNanos = runtime.getNanos();
         beginByteCount = transfer.getSentByteCount();
         queuedNanos = 0;
@@ -149,6 +154,15 @@ final class TransferSender {
         continueTransfer(transfer);
     }
 
+    private LargeDelivery.Kind classifyTransfer(Transfer transfer, Message.Begin begin) {
+        if (begin.firstChunkIndex() > 0 || transfer.isContinuation()) {
+            return LargeDelivery.Kind.RESUMED;
+        } else if (transfer.isFromComparison()) {
+            return LargeDelivery.Kind.COMPARED;
+        }
+        return lastCommit == null ? LargeDelivery.Kind.FIRST : LargeDelivery.Kind.LATER;
+    }
+
     void onWritable() {
         if (machine.getState() instanceof AwaitingWritable(Transfer transfer)) {
             requireNonNull(throttle).onWritable(machine.getNanosInState());
@@ -156,13 +170,32 @@ final class TransferSender {
         }
     }
 
-    /** Returns the transfer whose Commit the office has acknowledged at {@code position}. */
-    Transfer finishTransfer(Position position) {
+    /** Returns the transfer whose Commit the office has acknowledged with {@code ack}. */
+    Transfer finishTransfer(Message.Ack ack) {
+        Position position = ack.report().position();
         if (!(machine.getState() instanceof AwaitingAck(Transfer transfer))
                 || !position.equals(requireNonNull(lastCommit).to())) {
             throw new ProtocolViolationException("unexpected acknowledgement of horizon " + position.horizon());
         }
         delayProbe.onAck();
+        long ackNanos = runtime.getNanos();
+        if (transfer.getSentRowCount() >= ApplyReport.MIN_ROW_COUNT) {
+            services.observer()
+                    .onLargeDelivery(new LargeDelivery(
+                            office.getKey(),
+                            transfer.getFrom().horizon(),
+                            position.horizon(),
+                            transfer.getSentRowCount(),
+                            transfer.getSentByteCount(),
+                            kind,
+                            idleNanos,
+                            beginNanos,
+                            queuedNanos,
+                            lastCommitNanos,
+                            ackNanos,
+                            ack.apply()));
+        }
+        idleNanos = ackNanos;
         sentRowCount = 0;
         expectedRowCount = 0;
         return transfer;

@@ -37,6 +37,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -290,6 +291,11 @@ public final class Ledger {
     /** Returns the ids in the offices table at the head, or at the batch that is being appended. Never blocks. */
     public Set<String> getOfficeIds() {
         return slices.getOfficeSlots().keySet();
+    }
+
+    /** Returns the slot of each of {@link #getOfficeIds}. */
+    public Map<String, Integer> getOfficeSlots() {
+        return slices.getOfficeSlots();
     }
 
     public RowImages getImages() {

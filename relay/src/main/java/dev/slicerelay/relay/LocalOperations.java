@@ -99,6 +99,11 @@ final class LocalOperations implements RelayOperations {
     }
 
     @Override
+    public Optional<Ledger> findLedger() {
+        return Optional.ofNullable(replica.getLoadedStore()).map(Replica.LoadedStore::ledger);
+    }
+
+    @Override
     public List<String> retryParked(@Nullable String key) {
         return hub.retryParked(key);
     }

@@ -19,6 +19,7 @@ public final class Migrations {
             new Migration(6, "state"),
             new Migration(6, "offices"),
             new Migration(7, "control"),
+            new Migration(7, "moves"),
             new Migration(7, "writes"),
             new Migration(7, "declarations"));
 

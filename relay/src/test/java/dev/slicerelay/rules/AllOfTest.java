@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -147,7 +148,7 @@ final class AllOfTest {
         for (int trial = 0; trial < 40; trial++) {
             StringBuilder rules = new StringBuilder();
             for (String table : List.of("kind", "node", "link")) {
-                List<String> selectors = SELECTORS.get(table);
+                List<String> selectors = requireNonNull(SELECTORS.get(table));
                 rules.append("- {table: " + table + ", office_column: branch_id, where: flag < " + random.nextInt(4)
                         + "}\n");
                 for (int count = random.nextInt(3); count > 0; count--) {

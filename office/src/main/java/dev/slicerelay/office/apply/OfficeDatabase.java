@@ -50,6 +50,11 @@ public interface OfficeDatabase extends AutoCloseable {
         return false;
     }
 
+    /** Returns why the last delivery was slower than it could have been, or an empty string, and forgets that. */
+    default String pollSlowPath() {
+        return "";
+    }
+
     /** Sets the limits beyond which {@link #applyDelivery} throws {@link RemovalRefusedException}. */
     default void setRemovalLimits(Message.RemovalLimits limits) {}
 

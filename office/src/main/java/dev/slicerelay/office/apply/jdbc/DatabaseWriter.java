@@ -146,6 +146,10 @@ final class DatabaseWriter implements AutoCloseable {
         return warnings;
     }
 
+    String pollSlowPath() {
+        return mergeReporter.pollSlowPath();
+    }
+
     boolean wasMergeDeclined() {
         return mergeReporter.wasDeclined();
     }
@@ -494,6 +498,7 @@ final class DatabaseWriter implements AutoCloseable {
                     throw e;
                 }
                 LOG.debug("Repeating a transaction that failed with strategy {}", strategy, e);
+                mergeReporter.reportRepetition();
                 strategy = fallback.get();
                 lastFailure = e;
             } finally {

@@ -125,6 +125,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public String pollSlowPath() {
+        String slowPath = writer == null ? "" : writer.pollSlowPath();
+        return blocksLocalWriters() && thresholds.minMergedRowCount() == OfficeDatabases.NO_PAGE_MERGE
+                ? "applied through SQL: the office runs with --no-page-merge"
+                : slowPath;
+    }
+
+    @Override
     public boolean expectsPageMerge(long rowCount) {
         return writer != null
                 && writer.getSchema() != null

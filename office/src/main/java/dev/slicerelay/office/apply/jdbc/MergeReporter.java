@@ -9,26 +9,45 @@ import org.slf4j.LoggerFactory;
 /** Tells operators which path each large delivery takes, and why. Not thread-safe. */
 final class MergeReporter {
     private static final Logger LOG = LoggerFactory.getLogger(MergeReporter.class);
+    private static final String REPETITION = "repeated, because the database refused a row";
     private static final long WARNING_NANOS = TimeUnit.HOURS.toNanos(1);
 
     private List<Warning> warnings = List.of();
     private long declineNanos;
+    private String slowPath = "";
 
     void reportMerge(long rowCount, long elapsedNanos) {
         LOG.info("Applied a delivery of {} rows as a page merge in {} ms", rowCount, elapsedNanos / 1_000_000);
         warnings = List.of();
+        slowPath = "";
     }
 
     void reportSchemaChange(long rowCount) {
         LOG.info("Applying a delivery of {} rows through SQL: it changes the schema", rowCount);
+        slowPath = "applied through SQL: it changes the schema";
     }
 
     void reportDecline(long rowCount, String reason) {
         LOG.info("Applying a delivery of {} rows through SQL: {}", rowCount, reason);
+        slowPath = "applied through SQL: " + reason;
         declineNanos = System.nanoTime();
         warnings = List.of(new Warning(
                 Warning.Kind.PAGE_MERGE_DECLINED,
                 "The last large delivery was applied through SQL, which is slower than a page merge: " + reason + "."));
+    }
+
+    /** A transaction is repeated, to find the rows that the database has refused. */
+    void reportRepetition() {
+        if (!slowPath.endsWith(REPETITION)) {
+            slowPath += (slowPath.isEmpty() ? "" : "; ") + REPETITION;
+        }
+    }
+
+    /** See {@link dev.slicerelay.office.apply.OfficeDatabase#pollSlowPath}. */
+    String pollSlowPath() {
+        String last = slowPath;
+        slowPath = "";
+        return last;
     }
 
     /** Returns whether the last attempted merge was declined. */

@@ -1,0 +1,1 @@
+SELECT to_regclass('slicerelay.large_delivery') IS NOT NULL
