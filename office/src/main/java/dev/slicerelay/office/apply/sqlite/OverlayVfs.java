@@ -67,6 +67,7 @@ final class OverlayVfs {
     private @Nullable Arena stubs;
 
     private interface Method {
+        @SuppressWarnings("UnusedMethod") // A method handle calls it.
         int invoke(long first, long second, long third, long fourth, long fifth);
     }
 
