@@ -83,6 +83,13 @@ final class OfficeCommand implements Callable<Integer> {
                     "Append a line for each applied delivery: horizon, commit time, row count, byte count, start time and time of the last chunk.")
     private @Nullable Path deliveryLog;
 
+    @Option(
+            names = "--change-log",
+            paramLabel = "TABLE",
+            split = ",",
+            description = "Record the changed keys of these tables in slicerelay_change.")
+    private String[] loggedTables = {};
+
     @Override
     public Integer call() throws InterruptedException {
         Office.Builder builder = Office.builder()
@@ -95,6 +102,7 @@ final class OfficeCommand implements Callable<Integer> {
                 .exitWhenCurrent(exitsWhenCurrent)
                 .pageMerge(!noPageMerge)
                 .spoolDirectory(spoolDirectory)
+                .changeLog(loggedTables)
                 .deliveryLog(deliveryLog);
         try (ThreadFailureHandler failureHandler = new ThreadFailureHandler();
                 HeapLimiter _ = new HeapLimiter();

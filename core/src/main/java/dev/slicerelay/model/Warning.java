@@ -35,6 +35,7 @@ public record Warning(Kind kind, String text) {
         WRITES_REJECTED,
         EDGE_OUTDATED,
         EDGE_REFUSED_OFFICE,
+        LOGGED_TABLE_UNKNOWN,
 
         /** A kind that a node of another release has reported, and this one does not know. */
         OTHER;

@@ -60,6 +60,7 @@ public final class Office implements AutoCloseable {
     private final List<Endpoint> relays;
     private final String databaseTarget;
     private final boolean adopt;
+    private final List<String> loggedTables;
     private final boolean exitsWhenCurrent;
     private final long minMergedRowCount;
     private final @Nullable RateLimiter rateLimiter;
@@ -78,6 +79,7 @@ public final class Office implements AutoCloseable {
         relays = builder.relays;
         databaseTarget = builder.database;
         adopt = builder.adopt;
+        loggedTables = builder.loggedTables;
         exitsWhenCurrent = builder.exitsWhenCurrent;
         rateLimiter = builder.maxBytesPerSecond == null
                 ? null
@@ -152,6 +154,7 @@ public final class Office implements AutoCloseable {
     }
 
     private void runSession(OfficeDatabase database) throws InterruptedException {
+        database.setLoggedTables(loggedTables);
         ExecutorService comparisonExecutor = Executors.newSingleThreadExecutor(Thread.ofPlatform()
                 .name("slicerelay-office-comparison")
                 .daemon()
@@ -269,6 +272,7 @@ public final class Office implements AutoCloseable {
         private final List<Consumer<AppliedDelivery>> listeners = new ArrayList<>();
         private List<Endpoint> relays = List.of();
         private String database = "";
+        private List<String> loggedTables = List.of();
         private boolean adopt;
         private boolean exitsWhenCurrent;
         private boolean pageMerge = true;
@@ -332,6 +336,15 @@ public final class Office implements AutoCloseable {
         /** Sets whether large deliveries are merged into the pages of a SQLite file, instead of applied through SQL. The default is true. */
         public Builder pageMerge(boolean enabled) {
             pageMerge = enabled;
+            return this;
+        }
+
+        /** Sets the tables whose changed keys are recorded in {@code slicerelay_change}. The default is none. */
+        public Builder changeLog(String... tableNames) {
+            loggedTables = Stream.of(tableNames).map(String::strip).distinct().toList();
+            if (loggedTables.contains("")) {
+                throw new ConfigurationException("the tables of the change log have an empty name: " + loggedTables);
+            }
             return this;
         }
 

@@ -77,6 +77,7 @@ class ImportRulesTest {
                 "office.apply.sqlite",
                 "office.apply.postgres",
                 "office.apply.strategy",
+                "office.apply.changelog",
                 "office.apply.rows",
                 "office.apply.migration",
                 "office.apply.outbox",

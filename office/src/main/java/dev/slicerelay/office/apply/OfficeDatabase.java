@@ -61,6 +61,9 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Makes {@link #applyDelivery} keep a copy of the values that its first {@code chunkCount} chunks overwrite. */
     default void setRepairChunkCount(int chunkCount) {}
 
+    /** Makes each later transaction record its changes of {@code tableNames} in {@code slicerelay_change}. */
+    default void setLoggedTables(List<String> tableNames) {}
+
     /**
      * Retries some of the parked, held and retained rows in one transaction. Returns true if the pass over all of them
      * needs another call; deliveries may be applied in between.

@@ -94,6 +94,7 @@ final class DatabaseWriter implements AutoCloseable {
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
         storedSchema = stateTables.readSchema();
+        executor.getChangeLog().readState();
         local = LocalState.readState(dialect, stateTables);
         try {
             executor.getUnkeyedRows().readRows(local.schema());
@@ -143,6 +144,7 @@ final class DatabaseWriter implements AutoCloseable {
         warnings.addAll(orphanedTables.pollWarnings(local.schema()));
         warnings.addAll(dialect.getUserTypes().listWarnings());
         warnings.addAll(mergeReporter.listWarnings());
+        warnings.addAll(executor.getChangeLog().listWarnings());
         return warnings;
     }
 
@@ -198,17 +200,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     void storeFreshness(Instant time) throws SQLException {
         try {
-            dialect.getTransactions().beginTransaction();
-            if (!dialect.getTransactions().hasConcurrentWriters()) {
-                // The write monitor attributes the first commit after a poll to this connection.
-                pollExternalWrites();
-            }
-            boolean hasWritten = stateTables.writeFreshness(time);
-            dialect.getTransactions().commitTransaction();
-            // The monitor would skip another connection's commit in place of one that has written nothing.
-            if (hasWritten) {
-                dialect.getWriteMonitor().recordCommit();
-            }
+            getOutbox().commitUnchecked(() -> stateTables.writeFreshness(time));
         } catch (SQLException e) {
             if (!isUsable()) {
                 // The next connection may find another position, which only a new session reports.
@@ -243,6 +235,14 @@ final class DatabaseWriter implements AutoCloseable {
         removalLimits = limits;
     }
 
+    void setLoggedTables(List<String> tableNames) {
+        executor.getChangeLog().setTableNames(tableNames);
+    }
+
+    void prepareChangeLog(Schema schema) throws SQLException {
+        getOutbox().prepareChangeLog(executor.getChangeLog(), storedSchema, schema, state.commitCount());
+    }
+
     void setRepairChunkCount(int chunkCount) {
         repairChunkCount = chunkCount;
     }
@@ -259,6 +259,7 @@ final class DatabaseWriter implements AutoCloseable {
             runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
             getOutbox().createTables(schema);
         }
+        prepareChangeLog(schema);
         tableOrders.repairRowids(local.schema());
         if (!schema.equals(storedSchema)) {
             executor.invalidateBinding();
@@ -362,7 +363,8 @@ final class DatabaseWriter implements AutoCloseable {
                 rowCountDelta -> createNextState(work, rowCountDelta),
                 executor::findCatalog,
                 this::pollExternalWrites,
-                isFirstLoad ? () -> executor.createEmptyTables(work) : null);
+                isFirstLoad ? () -> executor.createEmptyTables(work) : null,
+ executor.getChangeLog().listEntries(storedSchema, work.schema(), chunks, state.commitCount() + 1));
         return switch (merger.mergeDelivery(request)) {
             case MergeOutcome.Declined(String reason) -> {
                 mergeReporter.reportDecline(rowCount, reason);
@@ -429,6 +431,7 @@ final class DatabaseWriter implements AutoCloseable {
         TransactionWork work =
                 new TransactionWork(storedSchema, local, retryPass.createStep(local.pending()), state::position, false);
         checkStorage();
+        prepareChangeLog(storedSchema);
         childIndexer.createIndexes(work, storedSchema, getExceptionCount(ExceptionEntry.State.RETAINED));
         runWork(work, ApplyStrategy.Isolating.SAVEPOINTS);
         if (!retryPass.hasMoreSteps()) {
@@ -527,6 +530,7 @@ final class DatabaseWriter implements AutoCloseable {
             throws SQLException {
         try {
             removalCheck.checkRemovals();
+            executor.writeChangeLog(state.commitCount() + 1);
             commitState(work, result);
         } catch (RemovalRefusedException e) {
             executor.invalidateBinding();

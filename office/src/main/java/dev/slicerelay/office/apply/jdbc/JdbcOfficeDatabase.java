@@ -50,6 +50,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private volatile DeliveredKeys deliveredKeys = new DeliveredKeys();
     private int repairChunkCount;
     private Message.RemovalLimits removalLimits = Message.RemovalLimits.NONE;
+    private List<String> loggedTables = List.of();
     private boolean closed;
     private boolean requiresEmptyTables;
     /** Whether the database must stay unchanged until its tables are checked against a schema. */
@@ -148,6 +149,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     @Override
     public void setRepairChunkCount(int chunkCount) {
         repairChunkCount = chunkCount;
+    }
+
+    @Override
+    public void setLoggedTables(List<String> tableNames) {
+        loggedTables = tableNames;
+        if (writer != null) {
+            writer.setLoggedTables(tableNames);
+        }
     }
 
     @Override
@@ -262,6 +271,9 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     @Override
     public void storeFreshness(Instant time) {
         callWriter(current -> {
+            if (current.getSchema() instanceof Schema schema) {
+ current.prepareChangeLog(schema);
+ }
             current.storeFreshness(time);
             if (current.isUsable()) {
                 current.reviseTableOrders(!comparisons.stream().allMatch(JdbcComparisonSnapshot::isClosed));
@@ -350,7 +362,9 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
             Dialect dialect = backend.openWriter();
             dialect.getTransactions().setLockWaitListener(this::releaseSnapshot);
             try {
-                return new DatabaseWriter(dialect, officeId, sourceId, drift, thresholds);
+                DatabaseWriter opened = new DatabaseWriter(dialect, officeId, sourceId, drift, thresholds);
+ opened.setLoggedTables(loggedTables);
+ return opened;
             } catch (SQLException | RuntimeException e) {
                 dialect.close();
                 throw e;

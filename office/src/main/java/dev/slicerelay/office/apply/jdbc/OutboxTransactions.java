@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import org.jspecify.annotations.Nullable;
+import dev.slicerelay.office.apply.changelog.ChangeLog;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
@@ -13,7 +15,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The transactions of the writer's connection that change only the outbox. No other transaction may be open. */
+/** The transactions of the writer's connection that change only the office's own tables. No other transaction may be open. */
 final class OutboxTransactions {
     private static final Logger LOG = LoggerFactory.getLogger(OutboxTransactions.class);
 
@@ -22,7 +24,7 @@ final class OutboxTransactions {
     private final SqlConsumer<SqlAction> runOrInvalidate;
     private final SettledWrites settledWrites;
 
-    private interface Change {
+    interface Change {
         /** Returns whether it has written anything. */
         boolean apply() throws SQLException;
     }
@@ -38,6 +40,18 @@ final class OutboxTransactions {
     void createTables(Schema schema) throws SQLException {
         if (ReceiptTable.findTable(schema).isPresent()) {
             commitChange(new OutboxObjects(dialect, null, schema)::createTables);
+        }
+    }
+
+    /** Precedes each transaction that leads from {@code stored} to {@code next}. */
+    void prepareChangeLog(ChangeLog log, @Nullable Schema stored, Schema next, long commitCount) throws SQLException {
+        if (log.needsPreparation(next)) {
+            try {
+                commitChange(() -> log.prepareTables(stored, next, commitCount));
+            } catch (SQLException e) {
+                log.invalidateTables();
+                throw e;
+            }
         }
     }
 
@@ -63,18 +77,28 @@ final class OutboxTransactions {
         });
     }
 
+    /** The caller handles a failure, after which the transaction may be open. It is for a change whose loss does no harm. */
+    void commitUnchecked(Change change) throws SQLException {
+        commitChange(change, SqlAction::run);
+    }
+
+    private void commitChange(Change change, SqlConsumer<SqlAction> runCommit) throws SQLException {
+        dialect.getTransactions().beginTransaction();
+        if (!dialect.getTransactions().hasConcurrentWriters()) {
+            // The write monitor attributes the first commit after a poll to this connection.
+            pollWrites.run();
+        }
+        boolean hasWritten = change.apply();
+        runCommit.accept(dialect.getTransactions()::commitTransaction);
+        // The monitor would skip another connection's commit in place of one that has written nothing.
+        if (hasWritten) {
+            dialect.getWriteMonitor().recordCommit();
+        }
+    }
+
     private void commitChange(Change change) throws SQLException {
         try {
-            dialect.getTransactions().beginTransaction();
-            if (!dialect.getTransactions().hasConcurrentWriters()) {
-                // The write monitor attributes the first commit after a poll to this connection.
-                pollWrites.run();
-            }
-            boolean hasWritten = change.apply();
-            runOrInvalidate.accept(dialect.getTransactions()::commitTransaction);
-            if (hasWritten) {
-                dialect.getWriteMonitor().recordCommit();
-            }
+            commitChange(change, runOrInvalidate);
         } catch (SQLException | RuntimeException e) {
             runOrInvalidate.accept(dialect.getTransactions()::rollbackTransaction);
             throw e;

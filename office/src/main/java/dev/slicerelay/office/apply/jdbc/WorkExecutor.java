@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.changelog.ChangeLog;
+import dev.slicerelay.office.apply.changelog.ChangeRecorder;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -53,6 +55,7 @@ final class WorkExecutor {
     private final StateTables stateTables;
     private final DriftMonitor drift;
     private final UnkeyedRowList unkeyedRows;
+    private final ChangeLog changeLog;
 
     /** The stored schema bound to the catalog at {@link #catalogVersion}, or null. */
     private @Nullable BoundSchema boundSchema;
@@ -61,6 +64,7 @@ final class WorkExecutor {
     private @Nullable BoundSchema indexedSchema;
 
     private Set<Long> scatteredTableIds = Set.of();
+    private ChangeRecorder recorder = ChangeRecorder.NONE;
     private long catalogVersion;
     private boolean mayHaveUnconvertedValues;
     private List<String> schemaProblems = List.of();
@@ -76,6 +80,7 @@ final class WorkExecutor {
         this.stateTables = stateTables;
         this.drift = drift;
         unkeyedRows = new UnkeyedRowList(dialect);
+        changeLog = new ChangeLog(dialect);
     }
 
     /** Returns whether the last migration could not create some index, trigger or primary key. */
@@ -153,6 +158,7 @@ final class WorkExecutor {
         }
         for (UnkeyedRows rows : UnkeyedRows.listTables(dialect, bound)) {
             if (rows.restoreKeys(work.chunks())) {
+                recorder.addWholeTable(rows.getTable().getTable());
                 continueAfterDdl(bound, attempt);
             }
         }
@@ -161,6 +167,11 @@ final class WorkExecutor {
         createUpdatedKeys(work).updateKeys(bound, updater, pending, keys);
         work.action().accept(applier);
         updater.scanCorrections(applier::applyCheckedChunk);
+        // The updates of keys, and their cascades, have bypassed the writer.
+        recorder.addChunks(bound.getSchema(), work.chunks(), pending::hasChange);
+        bound.getSchema().foreignKeys().stream()
+                .filter(key -> work.keys().listTables().contains(key.parentTable()) && pending.listTables().contains(key.childTable()))
+                .forEach(key -> recorder.addWholeTable(bound.getSchema().getTable(key.childTable())));
     }
 
     /** A suspension of triggers changes the catalog, and defers all constraints. */
@@ -177,6 +188,16 @@ final class WorkExecutor {
         scatteredTableIds = tableIds;
     }
 
+    ChangeLog getChangeLog() {
+        return changeLog;
+    }
+
+    /** Follows {@link #executeWork}, whose transaction will be commit {@code commitCount}. */
+    void writeChangeLog(long commitCount) throws SQLException {
+        changeLog.writeEntries(recorder, commitCount);
+        recorder = ChangeRecorder.NONE;
+    }
+
     /** Makes the next work read the catalog and migrate. */
     void invalidateBinding() {
         boundSchema = null;
@@ -185,6 +206,7 @@ final class WorkExecutor {
     /** Returns nothing if the work needs no commit. */
     Optional<Result> executeWork(TransactionWork work, SqlAttempt attempt, @Nullable Schema storedSchema)
             throws SQLException {
+        recorder = changeLog.createRecorder(storedSchema, work.schema());
         BoundSchema bound = boundSchema;
         if (bound == null
                 || !work.schema().equals(storedSchema)
@@ -194,6 +216,7 @@ final class WorkExecutor {
         }
         LocalState previous = work.previous();
         ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), attempt, () -> {});
+        applier.getWriter().setRecorder(recorder);
         applyChanges(work, attempt, bound, previous.pending(), applier, null);
         finishChanges(applier);
         boolean changedExceptions = saveExceptions(previous.pending(), bound, applier.getWriter());
@@ -298,6 +321,7 @@ final class WorkExecutor {
         ChangeApplier applier =
                 new ChangeApplier(dialect, bound, state.pending(), attempt, migration::createPostponedIndexes);
         ChangeWriter writer = applier.getWriter();
+        writer.setRecorder(recorder);
 
         if (!sameSchema) {
             migration.scanChanges(bound, state.pending(), applier::applyCheckedChunk);

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Arrays;
+import dev.slicerelay.office.apply.changelog.LoggedChange;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -165,6 +167,20 @@ final class DeliveryMerge {
                 new LocalFields(dialect.getSession(), layout, columns, null),
                 space));
         return ownTables.getLast();
+    }
+
+    void addLoggedChanges(List<LoggedChange> changes) throws IOException, SQLException {
+        if (changes.isEmpty()) {
+            return;
+        }
+        TableLayout layout = catalog.getLayout(new TableName("", LoggedChange.TABLE_NAME));
+        if (!layout.fields().stream().map(LocalColumn::name).toList().equals(LoggedChange.COLUMNS)) {
+            throw new MergeDeclinedException(layout.getName(), "has been altered");
+        }
+        TableMerge table = addOwnTable(layout, LoggedChange.COLUMNS, List.of("change_id"));
+        for (LoggedChange change : changes) {
+            table.putRow(change.id(), Fields.createRecord(Arrays.asList(null, change.tableName(), change.rowKey(), change.operation())));
+        }
     }
 
     /** Writes {@code values} to the only row of one of the office's own tables, which has the id 1. */

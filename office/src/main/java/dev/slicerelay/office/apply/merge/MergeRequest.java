@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.List;
+import dev.slicerelay.office.apply.changelog.LoggedChange;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.rows.PendingChanges;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param cachedCatalogs returns the catalog of a schema version, or null if it must be read
  * @param pollWrites polls the write monitor
  * @param createSchema for a first load, creates and stores {@code schema} in the open SQL transaction; otherwise null
+ * @param loggedChanges the entries to add to the change log
  */
 public record MergeRequest(
         Schema schema,
@@ -26,4 +29,5 @@ public record MergeRequest(
         LongFunction<StateTables.StoredState> nextState,
         LongFunction<@Nullable LocalCatalog> cachedCatalogs,
         SqlAction pollWrites,
-        @Nullable SqlAction createSchema) {}
+        @Nullable SqlAction createSchema,
+ List<LoggedChange> loggedChanges) {}

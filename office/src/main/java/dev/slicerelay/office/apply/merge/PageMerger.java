@@ -103,6 +103,7 @@ public final class PageMerger {
         try (ExceptionOverlap exceptions = new ExceptionOverlap(request.schema(), request.pending())) {
             delivery.prepareChunks(request.chunks(), exceptions);
         }
+        delivery.addLoggedChanges(request.loggedChanges());
         return new PreparedMerge(request, catalogVersion, creation, delivery, space);
     }
 

@@ -300,8 +300,11 @@ public final class ChangeApplier {
             finishChanges();
             previousCount = totalCount;
             for (UnkeyedRows rows : tables) {
-                totalCount +=
-                        rows.deleteRows(areValuesSaved.test(rows.getTable().getIndex()));
+                int count = rows.deleteRows(areValuesSaved.test(rows.getTable().getIndex()));
+                if (count > 0) {
+                    writer.getRecorder().addWholeTable(rows.getTable().getTable());
+                }
+                totalCount += count;
             }
             if (totalCount > previousCount && !pending.listTables().isEmpty()) {
                 pending.queueWaitingChanges();

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.rows;
 
+import dev.slicerelay.office.apply.changelog.ChangeRecorder;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
@@ -50,6 +51,7 @@ public final class ChangeWriter {
     private final CaseFoldedSearch caseFoldedSearch;
     private final UnrestoredRows unrestoredRows;
     private final SqlAction checkAfterWrite;
+    private ChangeRecorder recorder = ChangeRecorder.NONE;
     private long rowCountDelta;
 
     /** The changes of one statement. Only an update has {@code columns}. */
@@ -73,6 +75,15 @@ public final class ChangeWriter {
         localValues = new LocalValues(dialect);
     }
 
+    /** Makes {@code newRecorder} receive the later writes. */
+    public void setRecorder(ChangeRecorder newRecorder) {
+        recorder = newRecorder;
+    }
+
+    ChangeRecorder getRecorder() {
+        return recorder;
+    }
+
     /** Returns the search whose indexes this writer invalidates. */
     CaseFoldedSearch getCaseFoldedSearch() {
         return caseFoldedSearch;
@@ -88,8 +99,10 @@ public final class ChangeWriter {
     SQLException tryAction(SqlAction action) throws SQLException {
         long initialDelta = rowCountDelta;
         int initialIndexCount = caseFoldedSearch.getCreatedIndexCount();
+        Runnable forgetWrites = recorder.createSavepoint();
         SQLException error = dialect.getTransactions().runInSavepoint(action, true);
         if (error != null) {
+            forgetWrites.run();
             rowCountDelta = initialDelta;
             caseFoldedSearch.invalidateIndexesAfter(initialIndexCount);
             if (!dialect.classifyError(error).isCausedByRow()) {
@@ -115,6 +128,11 @@ public final class ChangeWriter {
             }
         };
         countRows(chunk.operation(), count);
+        if (count == rows.size()) {
+            recorder.addRows(table.getTable(), chunk.operation(), rows);
+        } else if (count > 0 && recorder.needsKeys(table.getTable())) {
+            throw new RejectedWriteException("it is unknown which rows of a logged table were written");
+        }
         return count == rows.size();
     }
 
@@ -343,6 +361,7 @@ public final class ChangeWriter {
         checkWrites(table, changes);
         for (Write write : writes) {
             countRows(write.operation(), write.changes().size());
+            recorder.addRows(table.getTable(), write.operation(), write.createBatch(table));
             if (write.operation() == Operation.INSERT) {
                 restoreLocalValues(table, write.createBatch(table), createCheck(table, write.changes()));
             }

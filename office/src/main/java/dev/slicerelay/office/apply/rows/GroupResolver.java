@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.rows;
 
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -331,7 +332,10 @@ final class GroupResolver {
                         consumer -> pending.forEachActive(
                                 Arrays.stream(ids),
                                 changes -> consumer.accept(table.createBatch(changes, Change::getImage))));
-        pending.forEachActive(Arrays.stream(ids), changes -> writer.checkWrites(table, changes));
+        pending.forEachActive(Arrays.stream(ids), changes -> {
+ writer.checkWrites(table, changes);
+ writer.getRecorder().addRows(table.getTable(), Operation.UPDATE, table.createBatch(changes, Change::getImage));
+ });
         for (int id : ids) {
             failedIds.clear(id);
             writtenIds.set(id);

@@ -101,7 +101,7 @@ public final class UnkeyedRows {
         return entries;
     }
 
-    BoundTable getTable() {
+    public BoundTable getTable() {
         return table;
     }
 

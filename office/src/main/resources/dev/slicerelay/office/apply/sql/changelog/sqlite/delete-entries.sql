@@ -1,0 +1,1 @@
+DELETE FROM slicerelay_change WHERE table_name = ? AND change_id < ?
