@@ -19,6 +19,7 @@ import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.replica.ChangeFeed;
 import dev.slicerelay.replica.FeedThread;
 import dev.slicerelay.replica.Replica;
+import dev.slicerelay.replica.StoreReplica;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.security.RelayControl;
@@ -157,7 +158,8 @@ public final class RelayNode implements AutoCloseable {
             return ledger != null && ReceiptTable.findTable(ledger.getSchema()).isPresent();
         };
         LedgerHistory history = new LedgerHistory(
-                ledgers, () -> Optional.ofNullable(replica.getConfirmation()).map(Replica.Confirmation::asOfNanos));
+                ledgers,
+                () -> Optional.ofNullable(replica.getConfirmation()).map(StoreReplica.Confirmation::asOfNanos));
         WriteService service = new WriteService(source, history, hasReceipts, authenticator::findFirstHorizon);
         return new WriteStreams(authenticator::listWriteSigners, resources.addResource(service));
     }

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.changelog;
 
-import dev.slicerelay.protocol.Message;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.RowReader;
@@ -9,6 +8,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -150,7 +150,9 @@ public final class ChangeLog {
     private static Optional<Table> findTable(@Nullable Schema schema, long tableId) {
         return schema == null
                 ? Optional.empty()
-                : schema.tables().stream().filter(table -> table.id() == tableId).findAny();
+                : schema.tables().stream()
+                        .filter(table -> table.id() == tableId)
+                        .findAny();
     }
 
     public List<Warning> listWarnings() {
@@ -216,15 +218,17 @@ public final class ChangeLog {
     }
 
     /** Returns the entries of a transaction that will apply all {@code chunks} without SQL, as commit {@code commitCount}. */
-    public List<LoggedChange> listEntries(@Nullable Schema stored, Schema next, Iterable<Message.Chunk> chunks, long commitCount) throws SQLException {
+    public List<LoggedChange> listEntries(
+            @Nullable Schema stored, Schema next, Iterable<Message.Chunk> chunks, long commitCount)
+            throws SQLException {
         ChangeRecorder recorder = createRecorder(stored, next);
         recorder.addChunks(next, chunks, (_, _) -> false);
         try {
- return listEntries(recorder, commitCount);
- } catch (SQLException e) {
- invalidateTables();
- throw e;
- }
+            return listEntries(recorder, commitCount);
+        } catch (SQLException e) {
+            invalidateTables();
+            throw e;
+        }
     }
 
     private List<LoggedChange> listEntries(ChangeRecorder recorder, long commitCount) throws SQLException {
@@ -269,11 +273,11 @@ public final class ChangeLog {
     /** Stores what {@code recorder} has, in the open transaction, which will be commit {@code commitCount}. */
     public void writeEntries(ChangeRecorder recorder, long commitCount) throws SQLException {
         try {
- insertEntries(listEntries(recorder, commitCount));
- } catch (SQLException e) {
- invalidateTables();
- throw e;
- }
+            insertEntries(listEntries(recorder, commitCount));
+        } catch (SQLException e) {
+            invalidateTables();
+            throw e;
+        }
     }
 
     private void insertEntries(List<LoggedChange> entries) throws SQLException {

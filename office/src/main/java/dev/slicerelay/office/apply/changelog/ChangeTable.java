@@ -56,8 +56,8 @@ final class ChangeTable {
     }
 
     void replaceBindings(Map<String, Long> bindings) throws SQLException {
-        session.executeSql("CREATE TABLE IF NOT EXISTS " + getName(BINDING_TABLE).toSql()
-                + " (name TEXT PRIMARY KEY, table_id BIGINT NOT NULL)");
+        session.executeSql("CREATE TABLE IF NOT EXISTS "
+                + getName(BINDING_TABLE).toSql() + " (name TEXT PRIMARY KEY, table_id BIGINT NOT NULL)");
         session.executeSql("DELETE FROM " + BINDING_TABLE);
         for (Map.Entry<String, Long> binding : bindings.entrySet()) {
             session.executeUpdate(
@@ -83,7 +83,8 @@ final class ChangeTable {
         for (List<LoggedChange> part : entries.stream()
                 .gather(Gatherers.windowFixed(ENTRIES_PER_STATEMENT))
                 .toList()) {
-            session.bindParameters(getStatement("insert-entries"), part.getFirst().id(), formatEntries(part))
+            session.bindParameters(
+                            getStatement("insert-entries"), part.getFirst().id(), formatEntries(part))
                     .execute();
         }
     }

@@ -364,7 +364,7 @@ final class DatabaseWriter implements AutoCloseable {
                 executor::findCatalog,
                 this::pollExternalWrites,
                 isFirstLoad ? () -> executor.createEmptyTables(work) : null,
- executor.getChangeLog().listEntries(storedSchema, work.schema(), chunks, state.commitCount() + 1));
+                executor.getChangeLog().listEntries(storedSchema, work.schema(), chunks, state.commitCount() + 1));
         return switch (merger.mergeDelivery(request)) {
             case MergeOutcome.Declined(String reason) -> {
                 mergeReporter.reportDecline(rowCount, reason);

@@ -272,8 +272,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     public void storeFreshness(Instant time) {
         callWriter(current -> {
             if (current.getSchema() instanceof Schema schema) {
- current.prepareChangeLog(schema);
- }
+                current.prepareChangeLog(schema);
+            }
             current.storeFreshness(time);
             if (current.isUsable()) {
                 current.reviseTableOrders(!comparisons.stream().allMatch(JdbcComparisonSnapshot::isClosed));
@@ -363,8 +363,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
             dialect.getTransactions().setLockWaitListener(this::releaseSnapshot);
             try {
                 DatabaseWriter opened = new DatabaseWriter(dialect, officeId, sourceId, drift, thresholds);
- opened.setLoggedTables(loggedTables);
- return opened;
+                opened.setLoggedTables(loggedTables);
+                return opened;
             } catch (SQLException | RuntimeException e) {
                 dialect.close();
                 throw e;

@@ -1,10 +1,9 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import org.jspecify.annotations.Nullable;
-import dev.slicerelay.office.apply.changelog.ChangeLog;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.changelog.ChangeLog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.outbox.OutboxObjects;
 import dev.slicerelay.office.apply.outbox.SettledWrites;
@@ -12,6 +11,7 @@ import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

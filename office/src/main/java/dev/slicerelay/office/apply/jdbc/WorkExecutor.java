@@ -1,13 +1,13 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.changelog.ChangeLog;
-import dev.slicerelay.office.apply.changelog.ChangeRecorder;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.changelog.ChangeLog;
+import dev.slicerelay.office.apply.changelog.ChangeRecorder;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.KeyMigration;
 import dev.slicerelay.office.apply.migration.Migration;
@@ -170,7 +170,8 @@ final class WorkExecutor {
         // The updates of keys, and their cascades, have bypassed the writer.
         recorder.addChunks(bound.getSchema(), work.chunks(), pending::hasChange);
         bound.getSchema().foreignKeys().stream()
-                .filter(key -> work.keys().listTables().contains(key.parentTable()) && pending.listTables().contains(key.childTable()))
+                .filter(key -> work.keys().listTables().contains(key.parentTable())
+                        && pending.listTables().contains(key.childTable()))
                 .forEach(key -> recorder.addWholeTable(bound.getSchema().getTable(key.childTable())));
     }
 

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Arrays;
-import dev.slicerelay.office.apply.changelog.LoggedChange;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -9,6 +7,7 @@ import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.changelog.LoggedChange;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -27,6 +26,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -179,7 +179,9 @@ final class DeliveryMerge {
         }
         TableMerge table = addOwnTable(layout, LoggedChange.COLUMNS, List.of("change_id"));
         for (LoggedChange change : changes) {
-            table.putRow(change.id(), Fields.createRecord(Arrays.asList(null, change.tableName(), change.rowKey(), change.operation())));
+            table.putRow(
+                    change.id(),
+                    Fields.createRecord(Arrays.asList(null, change.tableName(), change.rowKey(), change.operation())));
         }
     }
 

@@ -1,13 +1,13 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.List;
-import dev.slicerelay.office.apply.changelog.LoggedChange;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.changelog.LoggedChange;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.protocol.Message;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,4 +30,4 @@ public record MergeRequest(
         LongFunction<@Nullable LocalCatalog> cachedCatalogs,
         SqlAction pollWrites,
         @Nullable SqlAction createSchema,
- List<LoggedChange> loggedChanges) {}
+        List<LoggedChange> loggedChanges) {}

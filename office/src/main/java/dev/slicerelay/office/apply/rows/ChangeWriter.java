@@ -1,12 +1,12 @@
 package dev.slicerelay.office.apply.rows;
 
-import dev.slicerelay.office.apply.changelog.ChangeRecorder;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.changelog.ChangeRecorder;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.dialect.RowStatements;

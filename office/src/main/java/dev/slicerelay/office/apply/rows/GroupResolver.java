@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -8,6 +7,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
 import dev.slicerelay.office.apply.rows.ReferenceChecker.Timing;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -333,9 +333,10 @@ final class GroupResolver {
                                 Arrays.stream(ids),
                                 changes -> consumer.accept(table.createBatch(changes, Change::getImage))));
         pending.forEachActive(Arrays.stream(ids), changes -> {
- writer.checkWrites(table, changes);
- writer.getRecorder().addRows(table.getTable(), Operation.UPDATE, table.createBatch(changes, Change::getImage));
- });
+            writer.checkWrites(table, changes);
+            writer.getRecorder()
+                    .addRows(table.getTable(), Operation.UPDATE, table.createBatch(changes, Change::getImage));
+        });
         for (int id : ids) {
             failedIds.clear(id);
             writtenIds.set(id);

@@ -64,8 +64,7 @@ class ChangeLogTest extends OfficeTestBase {
     void listsTheKeysOfAFirstLoadAndOfLaterDeliveries(boolean isLarge) throws SQLException {
         office.setLargeDeliveries(isLarge);
         office.deliverChanges("+product|1|a|A", "+product|2|b|B", "+price|7|1|10", "+other|1");
-        assertThat(takeEntries())
-                .containsExactly("product|['1']|insert", "product|['2']|insert", "price|['7']|insert");
+        assertThat(takeEntries()).containsExactly("product|['1']|insert", "product|['2']|insert", "price|['7']|insert");
 
         office.deliverChanges("~product|1|a|Z", "-product|2", "-other|1");
         assertThat(takeEntries()).containsExactly("product|['1']|update", "product|['2']|delete");
@@ -254,7 +253,9 @@ class ChangeLogTest extends OfficeTestBase {
                 .containsExactlyInAnyOrderElementsOf(keys.stream()
                         .filter(key -> !before.getOrDefault(key, "").equals(after.getOrDefault(key, "")))
                         .map(key -> key
-                                + (!before.containsKey(key) ? "|insert" : after.containsKey(key) ? "|update" : "|delete"))
+                                + (!before.containsKey(key)
+                                        ? "|insert"
+                                        : after.containsKey(key) ? "|update" : "|delete"))
                         .toList());
     }
 }
