@@ -2,6 +2,7 @@ package dev.slicerelay.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.admin.ReadOnlyRoles;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.capture.RulesImpact;
@@ -56,6 +57,7 @@ final class InitCommand extends SourceCommand {
                 acceptedImpact.set(impact);
             });
             new SecurityStore(source).initialize();
+            ReadOnlyRoles.updateFunctions(source);
         }
         new Installer(source)
                 .listAffectedDumpRoles()

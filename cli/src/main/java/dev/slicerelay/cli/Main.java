@@ -65,6 +65,7 @@ public final class Main {
                 LedgerCommand.class,
                 ExplainCommand.class,
                 VerifyCommand.class,
+                GrantCommand.class,
                 ConsolePasswordCommand.class,
                 CertificateCommand.class,
                 DeclareCommand.class,

@@ -4,6 +4,7 @@ import dev.slicerelay.admin.Durations;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.Move;
 import dev.slicerelay.admin.MoveHistory;
+import dev.slicerelay.admin.ReadOnlyRoles;
 import dev.slicerelay.io.ByteCounts;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.ApplyReport;
@@ -51,6 +52,7 @@ final class MovesCommand extends SourceCommand {
         if (limit < 1) {
             throw new ConfigurationException("invalid --limit " + limit + ": expected at least 1");
         }
+        ReadOnlyRoles.routeStatements(source);
         List<Move> moves = MoveHistory.readMoves(source, FleetStatus.read(source), horizon, limit);
         if (moves.isEmpty() && horizon != null) {
             printResult(moves, "No recorded move has horizon " + horizon + ".");

@@ -5,6 +5,7 @@ import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.FleetSummary;
 import dev.slicerelay.admin.OfficeStatus;
+import dev.slicerelay.admin.ReadOnlyRoles;
 import dev.slicerelay.admin.RelayStatus;
 import dev.slicerelay.io.ByteCounts;
 import dev.slicerelay.model.ConfigurationException;
@@ -57,6 +58,7 @@ final class StatusCommand extends SourceCommand {
     int runCommand(Source source) throws SQLException {
         List<OfficeStatus.State> states =
                 stateNames.stream().map(StatusCommand::parseState).toList();
+        ReadOnlyRoles.routeStatements(source);
         Set<DeviceId> selected = Set.copyOf(deviceOption.resolveDevices(source, officeIds));
         Set<String> selectedIds = selected.stream().map(DeviceId::officeId).collect(Collectors.toSet());
         FleetStatus fleet = FleetStatus.read(source)

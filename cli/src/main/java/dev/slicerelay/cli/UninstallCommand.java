@@ -1,5 +1,6 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.admin.ReadOnlyRoles;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
@@ -20,6 +21,7 @@ final class UninstallCommand extends SourceCommand {
         boolean removed;
         try (Progress _ = startProgress("Removing capture; each table waits for its open transactions")) {
             removed = new Installer(source).uninstall();
+            ReadOnlyRoles.revokeAllRoles(source);
         }
         printResult(
                 Map.of("removed", removed),

@@ -2,6 +2,7 @@ package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.Durations;
 import dev.slicerelay.admin.OfficeWaiter;
+import dev.slicerelay.admin.ReadOnlyRoles;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
@@ -50,6 +51,7 @@ final class WaitCommand extends SourceCommand {
         if (includesOffline && !officeIds.isEmpty()) {
             throw new ConfigurationException("--all and --office exclude each other");
         }
+        ReadOnlyRoles.routeStatements(source);
         List<String> keys = DeviceOption.formatKeys(deviceOption.resolveDevices(source, officeIds));
         OfficeWaiter.Outcome outcome;
         try (Progress progress = startProgress("Creating a horizon")) {
@@ -86,7 +88,9 @@ final class WaitCommand extends SourceCommand {
         return (outcome.pending().isEmpty()
                         ? "No office is connected."
                         : "Timed out after " + Durations.formatMillis(timeout.toMillis())
-                                + ". Offices that have not applied horizon " + outcome.horizon() + ": "
+                                + ". Offices that have not applied "
+                                + (outcome.horizon() == 0 ? "the latest changes" : "horizon " + outcome.horizon())
+                                + ": "
                                 + Formats.formatList(outcome.pending()))
                 + "\n"
                 + (outcome.pendingDefinition() == null

@@ -38,6 +38,13 @@ public final class OfficeIds {
         if (knownIds.containsAll(officeIds)) {
             return officeIds;
         }
+        if (source.isRestricted()) {
+            throw new ConfigurationException("office "
+                    + officeIds.stream()
+                            .filter(id -> !knownIds.contains(id))
+                            .findFirst()
+                            .orElseThrow() + " has no token and has never connected; write its id as status prints it");
+        }
         Definition definition = Installation.readDefinition(source);
         List<String> resolvedIds = new ArrayList<>();
         for (String officeId : officeIds) {

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,8 +50,11 @@ public final class OfficeWaiter {
     private final Map<String, Set<Integer>> observedListIds = new HashMap<>();
 
     private TokenSummary tokens;
-    private Position target;
+    private Position target = Position.NONE;
     private boolean isTargetFinal;
+
+    /** The snapshot at the start of the wait of a read-only role. */
+    private @Nullable String startSnapshot;
 
     private @Nullable PendingDefinition pendingDefinition;
     private boolean exceptionListsCurrent;
@@ -92,10 +96,9 @@ public final class OfficeWaiter {
         }
     }
 
-    private OfficeWaiter(Source source, Position target, List<String> officeIds, boolean includesOffline) {
+    private OfficeWaiter(Source source, List<String> officeIds, boolean includesOffline) {
         this.source = source;
         this.includesOffline = includesOffline;
-        this.target = target;
         allConnected = officeIds.isEmpty();
         awaitedIds = new LinkedHashSet<>(officeIds);
         tokens = allConnected
@@ -130,10 +133,9 @@ public final class OfficeWaiter {
             Consumer<Outcome> progress)
             throws SQLException, InterruptedException {
         long startNanos = System.nanoTime();
-        OfficeWaiter waiter = new OfficeWaiter(source, Horizons.appendHorizon(source), officeIds, includesOffline);
-        waiter.announceTarget();
+        OfficeWaiter waiter = new OfficeWaiter(source, officeIds, includesOffline);
         while (true) {
-            waiter.followActivation();
+            waiter.updateTarget();
             Outcome outcome = waiter.readOutcome();
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             boolean finished;
@@ -156,7 +158,7 @@ public final class OfficeWaiter {
     public static boolean waitForExceptionList(Source source, String officeId, Duration timeout)
             throws SQLException, InterruptedException {
         long startNanos = System.nanoTime();
-        OfficeWaiter waiter = new OfficeWaiter(source, Position.NONE, List.of(officeId), false);
+        OfficeWaiter waiter = new OfficeWaiter(source, List.of(officeId), false);
         while (System.nanoTime() - startNanos < timeout.toNanos()) {
             List<PublishedState.OfficeRow> offices;
             try (Connection connection = source.getConnection()) {
@@ -185,9 +187,9 @@ public final class OfficeWaiter {
         return (inHandover || interrupted) && !hasConnectionTimedOut();
     }
 
-    /** Moves the target past the activation of a definition that is pending at it. */
-    private void followActivation() throws SQLException {
-        if (isTargetFinal) {
+    /** Sets the target, and moves it past the activation of a definition that is pending at it. */
+    private void updateTarget() throws SQLException {
+        if (isTargetFinal || (target.equals(Position.NONE) && !trySetTarget())) {
             return;
         }
         long stateHorizon;
@@ -195,20 +197,38 @@ public final class OfficeWaiter {
             pendingDefinition = PendingDefinition.findLatest(connection).orElse(null);
             stateHorizon = Horizons.readLastCatalogChange(connection);
         }
-        isTargetFinal = pendingDefinition == null;
-        if (isTargetFinal && stateHorizon > target.horizon()) {
-            target = Horizons.appendHorizon(source);
+        isTargetFinal = pendingDefinition == null && (stateHorizon <= target.horizon() || trySetTarget());
+    }
+
+    /** A read-only role waits for a relay's horizon, because an open transaction that appended one would stop all deliveries. */
+    private boolean trySetTarget() throws SQLException {
+        Optional<Position> horizon =
+                source.isRestricted() ? findCoveringHorizon() : Optional.of(Horizons.appendHorizon(source));
+        if (horizon.isPresent()) {
+            target = horizon.get();
             announceTarget();
+        }
+        return horizon.isPresent();
+    }
+
+    private Optional<Position> findCoveringHorizon() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            if (startSnapshot == null) {
+                startSnapshot =
+                        Sql.queryOneRow(connection, "SELECT pg_current_snapshot()::text", row -> row.getString(1));
+            }
+            return Sql.queryFirstRow(
+                    connection,
+                    Sql.getResource(OfficeWaiter.class, "find-covering-horizon.sql"),
+                    row -> new Position(row.getLong(1), row.getLong(2), row.getLong(3)),
+                    startSnapshot);
         }
     }
 
     private void announceTarget() throws SQLException {
         try (Connection connection = source.getConnection()) {
-            Sql.executeUpdate(
-                    connection,
-                    "INSERT INTO slicerelay.awaited_horizon (number) VALUES (?)"
-                            + " ON CONFLICT (singleton) DO UPDATE SET number = greatest(awaited_horizon.number, excluded.number)",
-                    target.horizon());
+            var _ = Sql.queryLong(
+                    connection, Sql.getResource(OfficeWaiter.class, "announce-horizon.sql"), target.horizon());
         }
     }
 

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what relays have published. Of the rows for one office, an open session wins, and then the latest session. */
 final class PublishedState {
-    private static final String READ_RELAYS = loadQuery("read-relays.sql");
-    private static final String READ_SESSIONS = loadQuery("read-sessions.sql");
+    static final String READ_RELAYS = loadQuery("read-relays.sql");
+    static final String READ_SESSIONS = loadQuery("read-sessions.sql");
+    static final String READ_SOME_SESSIONS = READ_SESSIONS + " WHERE office_id = ANY (?::text[])";
 
     /** Numbers sort by value. */
     static final Comparator<String> KEY_ORDER = Comparator.<String>comparingInt(
@@ -104,11 +105,8 @@ final class PublishedState {
     static List<OfficeRow> readSessions(Connection connection, Set<String> keys) throws SQLException {
         return keys.isEmpty()
                 ? List.of()
-                : Sql.queryRows(
-                        connection,
-                        READ_SESSIONS + " WHERE office_id = ANY (?::text[])",
-                        PublishedState::mapOffice,
-                        (Object) keys.toArray(String[]::new));
+                : Sql.queryRows(connection, READ_SOME_SESSIONS, PublishedState::mapOffice, (Object)
+                        keys.toArray(String[]::new));
     }
 
     private static List<OfficeRow> addTokens(

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public record SourceStatus(
         @Nullable OpenTransaction oldestTransaction,
         @Nullable String blockedReason,
         History history) {
+
+    private static final int RECORDING_ATTEMPT_COUNT = 8;
+    private static final Duration RECORDING_POLL_INTERVAL = Duration.ofMillis(250);
 
     /** An open transaction. A prepared one has the {@code pid} 0. */
     public record OpenTransaction(int pid, Duration age) {}
@@ -58,6 +62,19 @@ public record SourceStatus(
         return Duration.of(Math.max(0, row.getLong(label)), ChronoUnit.MICROS);
     }
 
+    /** A relay records an ordinary migration within a moment. */
+    private static boolean awaitRecordedCatalog(Source source) throws SQLException {
+        for (int attempt = 0; attempt < RECORDING_ATTEMPT_COUNT; attempt++) {
+            LockSupport.parkNanos(RECORDING_POLL_INTERVAL.toNanos());
+            try (Connection connection = source.getConnection()) {
+                if (Horizons.readCandidate(connection).isPresent()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Uses one connection at a time, because a pooler may have only one backend. */
     private static @Nullable String findBlockedReason(Source source) throws SQLException {
         try (Connection connection = source.getConnection()) {
@@ -65,6 +82,11 @@ public record SourceStatus(
             if (Horizons.readCandidate(connection).isPresent()) {
                 return null;
             }
+        }
+        if (source.isRestricted()) {
+            return awaitRecordedCatalog(source)
+                    ? null
+                    : "the source's schema, rules or server has changed, and no relay has been able to follow; for the cause, run status as the role that installed slicerelay";
         }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             Installation.requireSameOrigin(snapshot);

@@ -3,6 +3,7 @@ package dev.slicerelay.capture;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.source.RoutedConnection;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,11 +16,13 @@ public final class TablesAwaitingInit {
 
     /** {@code connection} is in autocommit mode. */
     public static List<Warning> readWarnings(Connection connection) throws SQLException {
-        if (Horizons.readCandidate(connection).isEmpty()) {
+        if (!(connection instanceof RoutedConnection)
+                && Horizons.readCandidate(connection).isEmpty()) {
             return compileWarnings(connection);
         }
-        CatalogState state = CatalogState.findLatestState(connection).orElseThrow();
-        return createWarnings(state.tablesAwaitingInit(), state.columnsAwaitingInit());
+        return CatalogState.findLatestState(connection)
+                .map(state -> createWarnings(state.tablesAwaitingInit(), state.columnsAwaitingInit()))
+                .orElse(List.of());
     }
 
     private static List<Warning> createWarnings(List<String> tables, List<String> columns) {

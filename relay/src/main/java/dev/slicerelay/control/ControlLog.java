@@ -50,6 +50,10 @@ public final class ControlLog {
 
     /** Returns {@code sql} with a relation in place of each {@code {entries}}, and token-states.sql in place of each {@code {tokens}}. */
     public String expandQuery(String sql) {
+        return expandQuery(sql, isFormat6);
+    }
+
+    public static String expandQuery(String sql, boolean isFormat6) {
         return sql.replace("{tokens}", "(" + Sql.getResource(ControlLog.class, "token-states.sql") + ")")
                 .replace(
                         "{entries}",

@@ -63,14 +63,12 @@ public final class TokenSummary {
         if (currentStamp != null && currentStamp.equals(stamp)) {
             return this;
         }
-        String query = Sql.getResource(TokenSummary.class, "summarize-tokens.sql")
-                .replace("{condition}", officeIds == null ? "office_id IS NOT NULL" : "office_id = ANY (?::text[])");
         return new TokenSummary(
                 officeIds,
                 currentStamp,
                 Sql.queryRows(
                         connection,
-                        log.expandQuery(query),
+                        log.expandQuery(formatQuery(officeIds != null)),
                         row -> new Group(
                                 row.getString(1),
                                 row.getString(2),
@@ -80,6 +78,12 @@ public final class TokenSummary {
                                 row.getInt(6),
                                 row.getLong(7)),
                         officeIds == null ? new Object[0] : new Object[] {officeIds}));
+    }
+
+    /** Returns the query for {@link ControlLog#expandQuery}. With {@code selectsOffices}, its parameter has their ids. */
+    public static String formatQuery(boolean selectsOffices) {
+        return Sql.getResource(TokenSummary.class, "summarize-tokens.sql")
+                .replace("{condition}", selectsOffices ? "office_id = ANY (?::text[])" : "office_id IS NOT NULL");
     }
 
     /** Returns the {@link dev.slicerelay.protocol.DeviceId#formatKey} of each device that has a token. */

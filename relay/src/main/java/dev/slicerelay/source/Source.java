@@ -9,6 +9,7 @@ import dev.slicerelay.model.SessionProbe;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -33,6 +34,7 @@ public final class Source implements AutoCloseable {
     private final HostRanking hosts;
     private final HikariDataSource pool = new HikariDataSource();
     private final ServerAffinity affinity = new ServerAffinity();
+    private volatile Map<String, String> routedCalls = Map.of();
     private volatile boolean connectedOnce;
     private volatile SourceFormat format = SourceFormat.V6;
 
@@ -78,6 +80,20 @@ public final class Source implements AutoCloseable {
         return new Source(PostgresUrl.parse(url), true);
     }
 
+    /** Makes each later connection a {@link RoutedConnection} with {@code calls}. */
+    public void routeStatements(Map<String, String> calls) {
+        routedCalls = calls;
+    }
+
+    /** Returns whether the role can run only the statements of {@link #routeStatements}. It can then neither compile rules nor append a horizon. */
+    public boolean isRestricted() {
+        return !routedCalls.isEmpty();
+    }
+
+    private Connection routeConnection(Connection connection) {
+        return isRestricted() ? RoutedConnection.wrapConnection(connection, routedCalls) : connection;
+    }
+
     /** Borrows a pooled connection for short work. The caller must not change session settings. */
     public Connection getConnection() throws SQLException {
         if (readOnly || !connectedOnce) {
@@ -85,7 +101,7 @@ public final class Source implements AutoCloseable {
             return openConnection();
         }
         try {
-            return pool.getConnection();
+            return routeConnection(pool.getConnection());
         } catch (SQLException e) {
             throw createConnectionError(e.getCause() instanceof SQLException cause ? cause : e);
         }
@@ -105,7 +121,7 @@ public final class Source implements AutoCloseable {
     /** Opens a dedicated connection. */
     public Connection openConnection() throws SQLException {
         try {
-            return createSession();
+            return routeConnection(createSession());
         } catch (SQLException e) {
             throw createConnectionError(e);
         }

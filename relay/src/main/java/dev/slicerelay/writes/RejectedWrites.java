@@ -54,7 +54,7 @@ public final class RejectedWrites implements AutoCloseable {
         if (SourceFormat.readFormat(connection).isAtLeast(SourceFormat.V7)) {
             Sql.queryRows(
                             connection,
-                            "SELECT office_id, device, count(*) FROM slicerelay.rejected_write GROUP BY office_id, device",
+                            Sql.getResource(RejectedWrites.class, "count-rejected-writes.sql"),
                             row -> Map.entry(new DeviceId(row.getString(1), row.getString(2)), row.getLong(3)))
                     .forEach(count -> counts.put(count.getKey(), count.getValue()));
         }
