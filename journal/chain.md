@@ -8,3 +8,28 @@ which 4,000 are processes that also send writes. It needs about 400 GB of memory
 1. What breaks first while 20 edges copy their regions through an uplink of 1 Gbit/s, and 20,000 offices connect to them.
 2. Which stage of a move is the longest: the closure, a relay's feeds, an edge, or 65 merges on the four cores of an office machine.
 3. The lag at peak load, with half of the changes coming from offices.
+
+## The first run
+
+Commit 6850825c ran `chain --seed 2701` on 74 machines, with 1 Gbit/s and 40 ms between the relays and the edges. **It has no result: its first move never ended.**
+
+| Step | Measured |
+|---|---|
+| A relay's first start, with 20,000 offices | 357 s, and 5.5 GB of memory |
+| 20 edges copy 92 million rows each | 1.78 GB each, and 320 s, which the uplink needs for those bytes. An edge then had 2.0 GB of memory and 2.7 GB on disk. |
+| 4,000 first loads, and 16,000 further connections | about 220 s |
+
+What broke, in order:
+
+1. **Every office of a region waited at one edge.** They all connected to the edge that was ready first, and an office with an open comparison did not return to its
+   preferred edge. The other edge was 90% idle. An office that has received nothing of its first load now returns.
+2. **Relays fell behind at peak load.** A new order line changes the union of a popular product, which has thousands of parts at 20,000 offices. Comparing the old and
+   the new union took three quarters of the capture thread.
+3. **Edges changed their relay every 4 to 10 s.** A relay that applies a move is not current, so its edges left it together. Each then needed a catch-up across the move,
+   which made the next relay late too, and lost that work with the next change.
+4. **That catch-up handled each key once for each office**, 300 million times for an edge. It did not end in 100 s without any load. Its temporary files took 5 to 10 GB, filled
+   a relay's disk, and made that relay rebuild its store.
+
+The run also showed an error in the profile. Its estimate of a slice counted prices, products and customers. Kinds, brands, suppliers and reference tables are a small part of a large slice,
+but most of a store's, so the smallest office had 595,000 rows in place of 200,000 to 400,000. With five moves, two thirds of the processes also held a moved list. The estimate now counts
+those tables, and the profile has three moves. A gainer then lacks nearly all of the list's products, and gains over a million rows.

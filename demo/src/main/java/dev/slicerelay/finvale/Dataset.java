@@ -164,14 +164,40 @@ public final class Dataset {
         while (rowCount < targetRowCount && !candidates.isEmpty()) {
             PriceList list = candidates.remove(Zipf.drawRank(random, candidates.size(), 0.9));
             double absentFraction = absentProductFraction * (1 - (double) list.priceCount() / productCount);
-            double newRowCount =
-                    customerRowCount + priceCount + list.priceCount() + productCount * (1 - absentFraction);
-            if (newRowCount <= 2 * targetRowCount) {
+            double heldProductCount = productCount * (1 - absentFraction);
+            double newRowCount = customerRowCount + priceCount + list.priceCount() + heldProductCount;
+            if (scale.isChain()) {
+                // These rows are a small part of a large slice, but most of a store's.
+                newRowCount += countReferenceRows() + estimateCatalogRows("product", heldProductCount);
+            }
+            if (newRowCount <= (scale.isChain() ? 1.8 : 2) * targetRowCount) {
                 list.offices().add(office);
                 priceCount += list.priceCount();
                 absentProductFraction = absentFraction;
                 rowCount = newRowCount;
             }
         }
+    }
+
+    private long countReferenceRows() {
+        return TableDefinition.ALL.stream()
+                .filter(table -> table.group() == TableDefinition.Group.REFERENCE)
+                .mapToLong(table -> scale.scaleRowCount(table.weight()))
+                .sum();
+    }
+
+    /** Returns the expected number of catalog rows that {@code rowCount} rows of {@code table} reference, also indirectly. */
+    private double estimateCatalogRows(String table, double rowCount) {
+        double total = 0;
+        for (TableDefinition.Reference reference :
+                TableDefinition.findTable(table).getReferences()) {
+            TableDefinition parent = TableDefinition.findTable(reference.parent());
+            if (parent.group() == TableDefinition.Group.CATALOG) {
+                double parentCount = Math.max(1, scale.scaleRowCount(parent.weight()));
+                double referencedCount = -parentCount * Math.expm1(-rowCount / parentCount);
+                total += referencedCount + estimateCatalogRows(parent.name(), referencedCount);
+            }
+        }
+        return total;
     }
 }

@@ -60,9 +60,9 @@ class FinvaleTest {
         long[] priceCounts = new long[20_000];
         dataset.getRegularLists()
                 .forEach(list -> list.offices().forEach(office -> priceCounts[office - 1] += list.priceCount()));
-        // Nearly every price brings a product.
-        assertThat(Arrays.stream(priceCounts).min().orElseThrow()).isGreaterThan(95_000);
-        assertThat(Arrays.stream(priceCounts).max().orElseThrow()).isLessThan(210_000);
+        // A store has 113,000 reference and customer rows, and a price brings about 4.3 catalog rows.
+        assertThat(Arrays.stream(priceCounts).min().orElseThrow()).isGreaterThan(16_000);
+        assertThat(Arrays.stream(priceCounts).max().orElseThrow()).isLessThan(54_000);
     }
 
     private static long countRegions(List<Integer> offices) {

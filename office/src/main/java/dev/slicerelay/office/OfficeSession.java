@@ -254,6 +254,14 @@ public final class OfficeSession implements AutoCloseable {
                 && !hasResumableWork();
     }
 
+    /** Returns whether the office has no rows and has received none. A change of relay then loses only its turn in a queue. */
+    boolean isWaitingForFirstLoad() {
+        return connection instanceof Welcomed
+                && report.position().equals(Position.NONE)
+                && !receiver.isReceiving()
+                && !receiver.hasResumableTransfer();
+    }
+
     /** Returns whether a change of relay would lose the progress of a transfer or a reconciliation. */
     public boolean hasResumableWork() {
         return comparisons.isResumable() || receiver.hasResumableTransfer();

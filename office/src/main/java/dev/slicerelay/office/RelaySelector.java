@@ -169,8 +169,11 @@ public final class RelaySelector {
             preferRelay(successor.get());
             return true;
         }
-        FailoverPolicy.Move move =
-                current.policy().chooseMove(nowMillis, silenceMillis, session.isIdle(), session.hasResumableWork());
+        // The first relay to become ready attracts every office. Those that wait for their load return to their own.
+        boolean waiting = session.isWaitingForFirstLoad();
+        FailoverPolicy.Move move = current.policy()
+                .chooseMove(
+                        nowMillis, silenceMillis, waiting || session.isIdle(), !waiting && session.hasResumableWork());
         if (move != null) {
             LOG.info("Moving from relay {} ({}) to relay {}", relay, move.cause(), move.target());
             failbackCount += move.cause() == FailoverPolicy.Cause.NOT_PREFERRED ? 1 : 0;

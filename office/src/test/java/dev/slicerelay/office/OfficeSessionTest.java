@@ -324,6 +324,17 @@ class OfficeSessionTest {
     }
 
     @Test
+    void waitsForFirstLoadOnlyUntilItBegins() {
+        reconnectSession();
+        receiveMessages(new Message.ComparisonRequest(1, QUERY));
+        assertThat(session.isWaitingForFirstLoad()).isTrue();
+        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0));
+        assertThat(session.isWaitingForFirstLoad()).isFalse();
+        receiveMessages(new Message.Commit(FIRST));
+        assertThat(session.isWaitingForFirstLoad()).isFalse();
+    }
+
+    @Test
     void reportsNoErrorForAComparisonWhoseSnapshotWasReleased() {
         reconnectSession();
         database.failure = new CancellationException();

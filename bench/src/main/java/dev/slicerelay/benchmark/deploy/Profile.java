@@ -13,7 +13,7 @@ public enum Profile {
     FULL_DATA(new Scale(1, 400_000_000, 1500, 3, 300_000, 200, 40), 50, 12_000, 30),
     FULL_SLICES(new Scale(1, 400_000_000, 48, 6, 300_000, 30, 6, 1500, false), Integer.MAX_VALUE, 12_000, 12),
     FULL_FLEET(new Scale(1, 400_000_000, 1500, 6, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
-    CHAIN(new Scale(1, 400_000_000, 20_000, 5, 300_000, 2700, 530, 20_000, true), 4000, 6000, 30);
+    CHAIN(new Scale(1, 400_000_000, 20_000, 3, 300_000, 2700, 530, 20_000, true), 4000, 6000, 30);
 
     @SuppressWarnings("ImmutableEnumChecker") // A record of primitives.
     final Scale scale;
