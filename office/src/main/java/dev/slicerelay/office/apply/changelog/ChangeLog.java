@@ -175,9 +175,9 @@ public final class ChangeLog {
                 TableChanges changes = new TableChanges(table);
                 tables.put(table.id(), changes);
                 Table previous = findTable(stored, table.id()).orElse(null);
-                if (stored == null || previous == null
+                if ((stored == null || previous == null)
                         ? adoptedIds.contains(table.id())
-                        : !stored.equals(next) && isMigrated(stored, previous, next, table)) {
+                        : (!stored.equals(next) && isMigrated(stored, previous, next, table))) {
                     changes.markWholeTable();
                 }
             }
