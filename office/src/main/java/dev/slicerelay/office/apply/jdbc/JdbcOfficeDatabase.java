@@ -271,7 +271,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     @Override
     public void storeFreshness(Instant time) {
         callWriter(current -> {
-            if (current.getSchema() instanceof Schema schema) {
+            Schema schema = current.getSchema();
+            if (schema != null) {
                 current.prepareChangeLog(schema);
             }
             current.storeFreshness(time);
