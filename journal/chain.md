@@ -33,3 +33,6 @@ What broke, in order:
 The run also showed an error in the profile. Its estimate of a slice counted prices, products and customers. Kinds, brands, suppliers and reference tables are a small part of a large slice,
 but most of a store's, so the smallest office had 595,000 rows in place of 200,000 to 400,000. With five moves, two thirds of the processes also held a moved list. The estimate now counts
 those tables, and the profile has three moves. A gainer then lacks nearly all of the list's products, and gains over a million rows.
+
+Even while no delivery arrived, 80 offices and the harness kept 1.6 of a machine's 4 cores busy. Three fifths of a quiet office's samples were its outbox, which polled every 10 ms for ten seconds after
+each write. With 50 ms between polls, 12 offices that each wrote 1.5 rows a second fell from 81 to 37 wake-ups and from 37 to 24 ms of CPU a second. That is one run each, on shared cores.

@@ -38,8 +38,8 @@ final class WriteUploader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WriteUploader.class);
     private static final int MAX_BATCH_COUNT = 2048;
     private static final int ACTIVE_POLL_MILLIS = 10;
-    private static final int IDLE_POLL_MILLIS = 40;
-    private static final long ACTIVE_MILLIS = 10_000;
+    private static final int IDLE_POLL_MILLIS = 50;
+    private static final long ACTIVE_MILLIS = 100;
     private static final long SCAN_INTERVAL_MILLIS = 1_000;
     private static final long ANSWER_TIMEOUT_MILLIS = 30_000;
 
@@ -149,7 +149,7 @@ final class WriteUploader implements AutoCloseable {
             close();
             failStream(String.valueOf(e.getMessage()), nowMillis);
         }
-        return nowMillis < activeUntilMillis ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS;
+        return nowMillis < activeUntilMillis || hasUnsentWrites ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS;
     }
 
     private void handleResult(WriteResult result, long nowMillis) {
