@@ -55,6 +55,9 @@ final class EdgeCommand implements Callable<Integer> {
                     "Reach the relays through this HTTP proxy: http://[USER:PASSWORD@]HOST:PORT. Default: $SLICERELAY_PROXY.")
     private @Nullable String proxyUrl = System.getenv("SLICERELAY_PROXY");
 
+    @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serve /metrics, /livez and /readyz.")
+    private @Nullable Endpoint http;
+
     @Option(
             names = "--advertise",
             paramLabel = "HOST:PORT",
@@ -79,6 +82,7 @@ final class EdgeCommand implements Callable<Integer> {
                 listen,
                 advertised,
                 dataDirectory,
+                http,
                 logRetention);
         try (ThreadFailureHandler failureHandler = new ThreadFailureHandler();
                 HeapShrinker _ = new HeapShrinker();

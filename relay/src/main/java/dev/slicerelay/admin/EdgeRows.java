@@ -121,6 +121,9 @@ final class EdgeRows {
                     current.toArray(String[]::new));
         }
         officeIds = current;
+        if (refusalNanos.keySet().removeIf(this::isInScope)) {
+            storeReport();
+        }
     }
 
     void recordRefusal(String key) throws SQLException {

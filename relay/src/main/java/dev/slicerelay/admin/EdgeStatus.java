@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -138,9 +140,10 @@ public record EdgeStatus(
                 + " away, because that is outside its scope";
     }
 
-    /** An edge that is connected acknowledges a change within about a second, which needs no warning. */
-    Stream<Warning> listWarnings() {
+    /** An edge that is connected acknowledges a change within about a second, which needs no warning. Nor does an office that has found a relay. */
+    Stream<Warning> listWarnings(Set<String> connectedNames) {
         Stream<Warning> refusals = refusedOffices.stream()
+                .filter(name -> !connectedNames.contains(name))
                 .map(name -> new Warning(
                         Warning.Kind.EDGE_REFUSED_OFFICE,
                         "T" + describeRefusal(name).substring(1)

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -93,7 +95,11 @@ public record FleetStatus(
         }
         RejectedWrites.createWarning(rejectedCounts).ifPresent(warnings::add);
         warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
-        edges.stream().flatMap(EdgeStatus::listWarnings).forEach(warnings::add);
+        Set<String> connectedNames = officeRows.stream()
+                .filter(PublishedState.OfficeRow::connected)
+                .map(row -> DeviceId.parseKey(row.id()).toString())
+                .collect(Collectors.toSet());
+        edges.stream().flatMap(edge -> edge.listWarnings(connectedNames)).forEach(warnings::add);
         List<RelayStatus> relays = relayRows.stream()
                 .filter(relay -> relay.report().edge() == null)
                 .map(relay -> RelayStatus.of(relay, officeCounts.getOrDefault(relay.address(), 0L)))

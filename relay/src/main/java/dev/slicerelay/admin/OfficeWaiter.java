@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.delivery.SessionStatus;
+
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.Horizons;
@@ -48,6 +50,9 @@ public final class OfficeWaiter {
     private final Set<String> awaitedIds;
     /** The exception lists of each office that were stored since it applied the target. */
     private final Map<String, Set<Integer>> observedListIds = new HashMap<>();
+
+    /** The last report in which each office was current. It is not while it catches up or reconnects, as a busy one often does. */
+    private final Map<String, SessionReport> currentReports = new HashMap<>();
 
     private TokenSummary tokens;
     private Position target = Position.NONE;
@@ -267,6 +272,10 @@ public final class OfficeWaiter {
                 awaitedIds.add(office.id());
             }
             SessionReport report = office.report();
+            if (!report.current().equals(Position.NONE) || hasMovedBack(office)) {
+                currentReports.put(office.id(), report);
+            }
+            Position current = currentReports.getOrDefault(office.id(), report).current();
             if (!awaitedIds.contains(office.id())) {
                 if (allConnected && office.hasToken()) {
                     (!includesOffline && isReconnecting(office) ? reconnecting : skipped).add(office.id());
@@ -275,8 +284,8 @@ public final class OfficeWaiter {
                     && !office.duplicated()
                     && !office.suspended()
                     && !policy.getPause(office.id()).paused()
-                    && report.current().horizon() >= target.horizon()
-                    && history.containsPosition(report.current())) {
+                    && current.horizon() >= target.horizon()
+                    && history.containsPosition(current)) {
                 applied.add(office.id());
                 exceptionListsCurrent &= !office.connected() || isExceptionListCurrent(office);
             }
@@ -292,6 +301,14 @@ public final class OfficeWaiter {
                 skipped,
                 pending.stream().filter(id -> policy.getPause(id).paused()).toList(),
                 pendingDefinition);
+    }
+
+    /** Returns whether the office's database has been replaced by an older or an empty one, or needs a repair, since it was current. */
+    private boolean hasMovedBack(PublishedState.OfficeRow office) {
+        SessionReport report = office.report();
+        return report.phase() == SessionStatus.Phase.RECONCILING
+                || report.applied().horizon()
+                        < currentReports.getOrDefault(office.id(), report).applied().horizon();
     }
 
     /** The counts need never agree while refusals continue, but a list that began after the target includes it. */

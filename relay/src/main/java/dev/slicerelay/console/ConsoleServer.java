@@ -1,5 +1,7 @@
 package dev.slicerelay.console;
 
+import dev.slicerelay.admin.NodeOperations;
+
 import dev.slicerelay.admin.DeliveryStatistics;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.ConfigurationException;
@@ -37,6 +39,8 @@ public final class ConsoleServer implements AutoCloseable {
     /** Null while the relay starts or stops. */
     private volatile @Nullable Console console;
 
+    private volatile RequestHandler.Router basicRoutes = Routes::handleWithoutRelay;
+
     private record Console(Authenticator authenticator, FleetMonitor monitor, Routes routes) {}
 
     private ConsoleServer() {}
@@ -70,7 +74,13 @@ public final class ConsoleServer implements AutoCloseable {
         console = new Console(
                 authenticator,
                 monitor,
-                new Routes(source, authenticator, operations, monitor, new Metrics(operations, statistics, monitor)));
+                new Routes(source, authenticator, operations, monitor, Metrics.forRelay(operations, statistics, monitor)));
+    }
+
+    /** Serves an edge's metrics and readiness, without TLS. They have no name of an office. */
+    public void startEdgeMonitoring(NodeOperations operations, DeliveryStatistics statistics) {
+        Metrics metrics = Metrics.forEdge(operations, statistics);
+        basicRoutes = request -> Routes.handleMonitoring(request, operations, metrics);
     }
 
     /** Returns to answering only the health checks. */
@@ -105,6 +115,6 @@ public final class ConsoleServer implements AutoCloseable {
                         new HttpServerCodec(),
                         new HttpContentCompressor(StandardCompressionOptions.gzip()),
                         new RequestHandler(
-                                current == null ? Routes::handleWithoutRelay : current.routes::handleRequest));
+                                current == null ? request -> basicRoutes.handleRequest(request) : current.routes::handleRequest));
     }
 }

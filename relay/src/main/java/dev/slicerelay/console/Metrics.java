@@ -3,7 +3,7 @@ package dev.slicerelay.console;
 import dev.slicerelay.admin.DeliveryStatistics;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeStatus;
-import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.admin.NodeOperations;
 import dev.slicerelay.model.Warning;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -15,20 +15,28 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** The Prometheus metrics of this relay and of the fleet. The latter are absent while the source is unreachable. */
+/** The Prometheus metrics of this node and, at a relay, of the fleet. The latter are absent while the source is unreachable. */
 final class Metrics {
     static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
-    private final FleetMonitor monitor;
 
-    Metrics(RelayOperations operations, DeliveryStatistics statistics, FleetMonitor monitor) {
-        this.monitor = monitor;
+    private Metrics(String nodeKind, NodeOperations operations, DeliveryStatistics statistics) {
         statistics.registerMetrics(registry);
-        registerRelayMetrics(operations);
-        registerSourceMetrics();
-        registerEdgeMetrics();
-        registerOfficeMetrics();
+        registerNodeMetrics(nodeKind, operations);
+    }
+
+    static Metrics forRelay(NodeOperations operations, DeliveryStatistics statistics, FleetMonitor monitor) {
+        Metrics metrics = new Metrics("relay", operations, statistics);
+        metrics.registerSourceMetrics(monitor);
+        metrics.registerEdgeMetrics(monitor);
+        metrics.registerOfficeMetrics(monitor);
+        return metrics;
+    }
+
+    /** The names differ from a relay's, so that a ready edge does not hide the failure of all relays. */
+    static Metrics forEdge(NodeOperations operations, DeliveryStatistics statistics) {
+        return new Metrics("edge", operations, statistics);
     }
 
     byte[] formatMetrics() throws IOException {
@@ -37,49 +45,49 @@ final class Metrics {
         return output.toByteArray();
     }
 
-    private void registerRelayMetrics(RelayOperations operations) {
+    private void registerNodeMetrics(String kind, NodeOperations operations) {
         addGauge(
-                "relay_ready",
-                "1 if this relay is current with the source",
+                kind + "_ready",
+                "1 if this " + kind + " is current with the source",
                 gauge -> gauge.call(operations.getState().ready() ? 1 : 0));
         addGauge(
-                "relay_horizon",
-                "Latest horizon that this relay has applied",
+                kind + "_horizon",
+                "Latest horizon that this " + kind + " has applied",
                 gauge -> gauge.call((double) operations.getState().position().horizon()));
         addGauge(
-                "relay_rows",
-                "Rows in this relay's store",
+                kind + "_rows",
+                "Rows in this " + kind + "'s store",
                 gauge -> gauge.call((double) operations.getState().rowCount()));
         addGauge(
-                "relay_store_bytes",
-                "Memory of this relay's store",
+                kind + "_store_bytes",
+                "Memory of this " + kind + "'s store",
                 gauge -> gauge.call((double) operations.getState().memoryBytes()));
         addGauge(
-                "relay_heap_bytes",
+                kind + "_heap_bytes",
                 "Java heap in use",
                 gauge -> gauge.call((double) (Runtime.getRuntime().totalMemory()
                         - Runtime.getRuntime().freeMemory())));
         addGauge(
-                "relay_sessions",
-                "Offices connected to this relay",
+                kind + "_sessions",
+                "Offices connected to this " + kind,
                 gauge -> gauge.call(operations.listSessions().size()));
         CounterWithCallback.builder()
                 .name("slicerelay_changes_total")
-                .help("Row changes that this relay has read from the source")
+                .help("Row changes that this " + kind + " has read from the source")
                 .callback(counter -> counter.call((double) operations.getState().changeCount()))
                 .register(registry);
     }
 
-    private void registerSourceMetrics() {
+    private void registerSourceMetrics(FleetMonitor monitor) {
         addGauge(
                 "source_up",
                 "1 if this relay can read the source",
                 gauge -> gauge.call(monitor.findFleet().isPresent() ? 1 : 0));
-        addFleetGauge(
+        addFleetGauge(monitor, 
                 "capture_blocked",
                 "1 if delivery is paused until an operator acts",
                 (fleet, gauge) -> gauge.call(fleet.source().blocked() ? 1 : 0));
-        addFleetGauge(
+        addFleetGauge(monitor, 
                 "warnings",
                 "Warnings that status shows",
                 (fleet, gauge) -> {
@@ -88,15 +96,15 @@ final class Metrics {
                     }
                 },
                 "kind");
-        addFleetGauge(
+        addFleetGauge(monitor, 
                 "journal_bytes",
                 "Size of the journal in the source",
                 (fleet, gauge) -> gauge.call((double) fleet.source().journalBytes()));
-        addFleetGauge(
+        addFleetGauge(monitor, 
                 "journal_age_seconds",
                 "Age of the oldest horizon in the journal",
                 (fleet, gauge) -> gauge.call(fleet.source().journalAgeMillis() / 1000.0));
-        addFleetGauge(
+        addFleetGauge(monitor, 
                 "oldest_transaction_seconds",
                 "Age of the oldest open writing transaction in the source",
                 (fleet, gauge) -> {
@@ -105,8 +113,8 @@ final class Metrics {
                 });
     }
 
-    private void registerEdgeMetrics() {
-        addFleetGauge(
+    private void registerEdgeMetrics(FleetMonitor monitor) {
+        addFleetGauge(monitor, 
                 "edge_state",
                 "1 for the edge's current state",
                 (fleet, gauge) -> fleet.edges()
@@ -114,40 +122,40 @@ final class Metrics {
                                 gauge.call(1, edge.name(), edge.state().name().toLowerCase(Locale.ROOT))),
                 "edge",
                 "state");
-        addFleetGauge(
+        addFleetGauge(monitor, 
                 "edge_lag_seconds",
                 "Age of the oldest horizon that the edge lacks, or 0 while it is down",
                 (fleet, gauge) -> fleet.edges().forEach(edge -> gauge.call(edge.lagMillis() / 1000.0, edge.name())),
                 "edge");
     }
 
-    private void registerOfficeMetrics() {
-        addOfficeGauge(
+    private void registerOfficeMetrics(FleetMonitor monitor) {
+        addOfficeGauge(monitor, 
                 "state",
                 "1 for the office's current state",
                 (office, gauge) -> gauge.call(
                         1, office.toDeviceId().toString(), office.state().name().toLowerCase(Locale.ROOT)),
                 "office",
                 "state");
-        addOfficeGauge(
+        addOfficeGauge(monitor, 
                 "lag_seconds",
                 "Age of the oldest committed change that the office lacks",
                 (office, gauge) -> gauge.call(
                         office.lagMillis() / 1000.0, office.toDeviceId().toString()),
                 "office");
-        addOfficeGauge(
+        addOfficeGauge(monitor, 
                 "rows",
                 "Replicated rows in the office database",
                 (office, gauge) -> gauge.call(
                         (double) office.rowCount(), office.toDeviceId().toString()),
                 "office");
-        addOfficeGauge(
+        addOfficeGauge(monitor, 
                 "repaired_rows",
                 "Rows that audits have repaired in the office's current session",
                 (office, gauge) -> gauge.call(
                         (double) office.repairedRowCount(), office.toDeviceId().toString()),
                 "office");
-        addOfficeGauge(
+        addOfficeGauge(monitor, 
                 "exception_rows",
                 "Parked, held and retained rows",
                 (office, gauge) -> {
@@ -161,19 +169,19 @@ final class Metrics {
                 "state");
     }
 
-    private void addOfficeGauge(
+    private void addOfficeGauge(FleetMonitor monitor, 
             String name,
             String help,
             BiConsumer<OfficeStatus, GaugeWithCallback.Callback> reader,
             String... labelNames) {
-        addFleetGauge(
+        addFleetGauge(monitor, 
                 "office_" + name,
                 help,
                 (fleet, gauge) -> fleet.offices().forEach(office -> reader.accept(office, gauge)),
                 labelNames);
     }
 
-    private void addFleetGauge(
+    private void addFleetGauge(FleetMonitor monitor, 
             String name,
             String help,
             BiConsumer<FleetStatus, GaugeWithCallback.Callback> reader,

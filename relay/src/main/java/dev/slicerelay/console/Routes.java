@@ -1,5 +1,7 @@
 package dev.slicerelay.console;
 
+import dev.slicerelay.admin.NodeOperations;
+
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeLedger;
@@ -62,12 +64,20 @@ final class Routes {
         };
     }
 
-    Response handleRequest(Request request) throws IOException {
+    /** Answers the health checks and the metrics, which are all that an edge serves. */
+    static Response handleMonitoring(Request request, NodeOperations operations, Metrics metrics) throws IOException {
         return switch (request.path()) {
             case "/livez", "/healthz" -> Response.ofText(200, "ok");
             case "/readyz" ->
                 operations.getState().ready() ? Response.ofText(200, "ready") : Response.ofText(503, "not ready");
             case "/metrics" -> new Response(200, Metrics.CONTENT_TYPE, metrics.formatMetrics());
+            default -> Response.ofText(404, "not found; an edge serves only /metrics, /livez and /readyz");
+        };
+    }
+
+    Response handleRequest(Request request) throws IOException {
+        return switch (request.path()) {
+            case "/livez", "/healthz", "/readyz", "/metrics" -> handleMonitoring(request, operations, metrics);
             case "/api/fleet" -> getFleet(request);
             case "/api/ledger" -> readRowData(request, () -> readLedger(findDevice(request)));
             case "/api/exceptions" ->

@@ -1,5 +1,7 @@
 package dev.slicerelay.relay;
 
+import dev.slicerelay.console.ConsoleServer;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.NodeOperations;
@@ -42,6 +44,7 @@ public final class EdgeNode implements AutoCloseable {
         Endpoint advertised = NodeResources.resolveAdvertisedAddress(options.listen(), options.advertised());
         resources.addResource(DataDirectory.lock(
                 directory, StoreReplica.STORE_DIRECTORY, StoreReplica.LEDGER_DIRECTORY, SPILL_DIRECTORY));
+        ConsoleServer http = options.http() == null ? null : resources.addResource(ConsoleServer.start(options.http()));
         control = new EdgeControl(
                 new EdgeControl.Options(options.parents(), options.proxy(), advertised, directory), tokenFile);
         StatePublisher publisher = new StatePublisher(control.getStateStore());
@@ -68,7 +71,11 @@ public final class EdgeNode implements AutoCloseable {
                         replica.getFeed()::requestRebuild,
                         directory.resolve(SPILL_DIRECTORY)),
                 hub));
-        publisher.start(new EdgeOperations(replica));
+        EdgeOperations operations = new EdgeOperations(replica);
+        if (http != null) {
+            http.startEdgeMonitoring(operations, publisher.getStatistics());
+        }
+        publisher.start(operations);
         resources.addResource(publisher::beginShutdown);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);
     }

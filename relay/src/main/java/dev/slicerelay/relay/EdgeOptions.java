@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parents the relays or edges that it follows, one at a time
  * @param advertised the address under which {@code status} shows it; null derives it from {@code listen}
+ * @param http where it serves its metrics and health checks, if anywhere
  * @param logRetention how long an office can stay offline and still be caught up without a reconciliation
  */
 public record EdgeOptions(
@@ -21,4 +22,5 @@ public record EdgeOptions(
         Endpoint listen,
         @Nullable Endpoint advertised,
         Path dataDirectory,
+        @Nullable Endpoint http,
         Duration logRetention) {}

@@ -52,6 +52,10 @@ public final class FakeRelay implements RelayOperations {
                 "1", "", 1, Peer.LOCAL, SessionStatus.Phase.LIVE, report, report.position(), 0, 0, 0, 0, 0));
     }
 
+    public void setSessions(SessionStatus... statuses) {
+        sessions = List.of(statuses);
+    }
+
     public void removeSession() {
         sessions = List.of();
     }

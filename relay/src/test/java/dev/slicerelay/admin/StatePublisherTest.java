@@ -1,5 +1,8 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.protocol.Peer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -176,6 +179,28 @@ final class StatePublisherTest {
         assertThat(OfficeWaiter.waitForOffices(source, List.of(), Duration.ofMillis(500), _ -> {})
                         .pending())
                 .containsExactly("1");
+    }
+
+    @Test
+    void waitEndsAlthoughTheOfficesAreNeverCurrentTogether() throws Exception {
+        Position later = new Position(Horizons.appendHorizon(source).epoch(), 1_000, 1);
+        relay.setSessions(createSession("1", later, true), createSession("2", later, false));
+        await().atMost(TIMEOUT).until(() -> FleetStatus.read(source).offices().size() == 2);
+
+        OfficeWaiter.Outcome outcome = OfficeWaiter.waitForOffices(source, List.of(), TIMEOUT, progress -> {
+            if (progress.applied().equals(List.of("1"))) {
+                relay.setSessions(createSession("1", later, false), createSession("2", later, true));
+            }
+        });
+
+        assertThat(outcome.applied()).containsExactlyInAnyOrder("1", "2");
+    }
+
+    private static SessionStatus createSession(String officeId, Position position, boolean isLive) {
+        OfficeReport report = new OfficeReport(position, 1, 0, 0, 0, List.of(), false, "", List.of());
+        SessionStatus.Phase phase = isLive ? SessionStatus.Phase.LIVE : SessionStatus.Phase.CATCHING_UP;
+        return new SessionStatus(
+                officeId, "", 1, Peer.LOCAL, phase, report, isLive ? position : Position.NONE, 0, 0, 0, 0, 0);
     }
 
     @Test

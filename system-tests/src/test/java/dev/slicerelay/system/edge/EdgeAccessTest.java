@@ -1,5 +1,6 @@
 package dev.slicerelay.system.edge;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,10 +48,28 @@ final class EdgeAccessTest {
         assertThat(edges.readEdge(south).path("refusedOffices"))
                 .map(JsonNode::asText)
                 .containsExactly("1");
+        assertThat(edges.runCommand("status")).contains("Give the office the edges of its own region");
 
         fixture.commitSql("UPDATE branch SET region = 'south east' WHERE id = 1");
         fixture.awaitExactSlices();
         assertThat(edges.readOffice("1").path("error").asText()).isEmpty();
+        assertThat(edges.readEdge(south).path("refusedOffices")).isEmpty();
+    }
+
+    @Test
+    void officeThatFindsAnotherRelayCausesNoWarning() {
+        fixture.allowWarning(OUTSIDE_SCOPE + "|" + FaultWarnings.LOST_RELAY);
+        EdgeProcess south = edges.startEdge(RegionSchema.SOUTH);
+        TcpProxy address = cluster.startProxy(south.getPort());
+        edges.startOffice("1", address.getAddress());
+        Polling.waitUntil(
+                "status shows the rejection",
+                ClusterFixture.TIMEOUT,
+                () -> !edges.readEdge(south).path("refusedOffices").isEmpty());
+
+        address.setTargetPort(edges.relay.getPort());
+        edges.awaitOffice("1", "state", "live");
+        assertThat(edges.runCommand("status")).doesNotContain("turns office 1 away");
     }
 
     @Test

@@ -1,5 +1,11 @@
 package dev.slicerelay.system.edge;
 
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import dev.slicerelay.testkit.Ports;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,6 +34,45 @@ final class EdgeCommandsTest {
 
     private final EdgeFixture edges = new EdgeFixture(fixture);
     private final LocalCluster cluster = edges.cluster;
+
+    @Test
+    void edgeServesItsMetricsAndHealthWithAndWithoutARelay() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY + "|Cannot follow relay");
+        String http = "127.0.0.1:" + Ports.allocatePort();
+        EdgeProcess edge =
+                cluster.startRegionEdge(RegionSchema.NORTH, List.of(edges.relay.getAddress()), "--http", http);
+        edges.startOffice("1", edge.getAddress());
+        fixture.awaitExactSlices();
+        awaitResponse(http, "/readyz", "200 ready");
+        assertThat(readResponse(http, "/metrics"))
+                .contains("slicerelay_edge_sessions 1.0", "slicerelay_edge_rows ", "slicerelay_delivered_rows_total")
+                .doesNotContain("slicerelay_relay_ready");
+        assertThat(readResponse(http, "/api/fleet")).startsWith("404");
+
+        edges.relay.stop();
+        awaitResponse(http, "/readyz", "503 not ready");
+        assertThat(readResponse(http, "/livez")).isEqualTo("200 ok");
+        assertThat(readResponse(http, "/metrics")).contains("slicerelay_edge_ready 0.0");
+    }
+
+    private static void awaitResponse(String address, String path, String expected) {
+        Polling.waitUntil(
+                path + " answers " + expected,
+                ClusterFixture.TIMEOUT,
+                () -> readResponse(address, path).equals(expected));
+    }
+
+    /** Returns the status code and the body. */
+    private static String readResponse(String address, String path) {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpResponse<String> response = client.sendAsync(
+                            HttpRequest.newBuilder(URI.create("http://" + address + path))
+                                    .build(),
+                            HttpResponse.BodyHandlers.ofString())
+                    .join();
+            return response.statusCode() + " " + response.body().strip();
+        }
+    }
 
     @Test
     void commandsReachOfficesBehindBothTiers() {
