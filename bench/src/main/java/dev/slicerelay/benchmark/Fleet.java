@@ -43,7 +43,7 @@ final class Fleet {
         LOAD
     }
 
-    /** Published by the role load, and acknowledged by each relay and office machine. */
+    /** Published by the role load, and acknowledged by each relay, edge and office machine. */
     record Step(NodeControl.Action action, List<Integer> offices) {}
 
     /** Published once the source is generated. */
@@ -201,12 +201,14 @@ final class Fleet {
             throws Exception {
         awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
-        EdgeProcess edge = new EdgeHost(product, monitor, routes)
+        EdgeHost host = new EdgeHost(product, monitor, routes);
+        EdgeProcess edge = host
                 .startEdge(
                         index,
                         "0.0.0.0:" + getPort(edgeAddresses.get(index)),
                         relayAddresses,
                         getNodeDirectory(options));
+        followSteps(records, step -> host.applyAction(step.action()));
         awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
         product.requireLiveNodes();
         edge.stop();
@@ -312,7 +314,7 @@ final class Fleet {
             int stepIndex = stepCount.getAndIncrement();
             records.addRecord(qualifyName("step-" + stepIndex), new Step(action, offices));
             awaitRecords(
-                    records, "step-complete-" + stepIndex, relayAddresses.size() + officeMachineCount, Integer.class);
+                    records, "step-complete-" + stepIndex, relayAddresses.size() + edgeAddresses.size() + officeMachineCount, Integer.class);
         };
         return run.runScenarios(product, nodeControl, setup, end -> {
             records.addRecord(qualifyName("end"), end);

@@ -1,5 +1,9 @@
 package dev.slicerelay.benchmark.deploy;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Optional;
+
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Scale;
 import dev.slicerelay.testkit.EdgeProcess;
@@ -14,6 +18,7 @@ public final class EdgeHost {
 
     private final Product product;
     private final Routes routes;
+    private final Map<Integer, EdgeProcess> edgesByIndex = new TreeMap<>();
 
     /** The addresses of all edges, in the order of their regions. There are none if {@code regionCount} is 0. */
     public record Routes(int regionCount, List<String> edgeAddresses) {
@@ -63,6 +68,20 @@ public final class EdgeHost {
                     edge.getTokenFile(),
                     product.runCommand("token", "create", "--region", region).requireSuccess());
         }
+        edgesByIndex.put(index, edge);
         return product.startNode(edge);
+    }
+
+    /** Applies {@code action} to the edges of this machine, if it concerns them. */
+    public void applyAction(NodeControl.Action action) {
+        Optional<EdgeProcess> first = Optional.ofNullable(edgesByIndex.get(0));
+        if (action == NodeControl.Action.KILL_FIRST_EDGE) {
+            first.ifPresent(EdgeProcess::kill);
+        } else if (action == NodeControl.Action.START_FIRST_EDGE) {
+            first.ifPresent(EdgeProcess::start);
+        } else if (action == NodeControl.Action.RESTART_EDGES) {
+            edgesByIndex.values().forEach(EdgeProcess::kill);
+            edgesByIndex.values().forEach(EdgeProcess::start);
+        }
     }
 }

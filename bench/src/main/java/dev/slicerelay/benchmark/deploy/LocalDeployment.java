@@ -54,7 +54,7 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
         this.relayDirectory = relayDirectory;
         routes = new EdgeHost.Routes(
                 options.getRegionCount(),
-                IntStream.range(0, options.getRegionCount())
+                IntStream.range(0, options.getRegionCount() * options.getRegionEdgeCount())
                         .mapToObj(_ -> "127.0.0.1:" + Ports.allocatePort())
                         .toList());
         edgeHost = new EdgeHost(product, monitor, routes);
@@ -101,6 +101,7 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
             restartRelays(product.getSource());
         } else {
             getRelays().getFirst().applyFirstRelayAction(action);
+            edgeHost.applyAction(action);
             officeHost.applyAction(action, targetOffices, getRelayAddresses());
         }
     }

@@ -2,7 +2,7 @@ package dev.slicerelay.benchmark.deploy;
 
 import java.util.List;
 
-/** Acts on relays, offices and office databases, on whichever machines they are. */
+/** Acts on relays, edges, offices and office databases, on whichever machines they are. */
 @FunctionalInterface
 public interface NodeControl {
     /** The offices must be stopped to back up, restore or delete their databases. */
@@ -27,7 +27,11 @@ public interface NodeControl {
         /** Stops and starts every relay. It ignores the list of offices. */
         RESTART_RELAYS,
         KILL_FIRST_RELAY,
-        START_FIRST_RELAY
+        START_FIRST_RELAY,
+        KILL_FIRST_EDGE,
+        START_FIRST_EDGE,
+        /** Kills every edge and starts it again, without waiting until it is ready. */
+        RESTART_EDGES
     }
 
     /** Returns when {@code action} is complete for all of {@code offices}. */

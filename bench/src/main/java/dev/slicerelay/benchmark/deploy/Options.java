@@ -122,6 +122,13 @@ public final class Options {
     private @Nullable Integer regionCount;
 
     @Option(
+            names = "--region-edges",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "The edges of each region in a run on one machine. Default: 1.")
+    private int regionEdgeCount;
+
+    @Option(
             names = "--schema-changes",
             paramLabel = "REGEX",
             defaultValue = ".",
@@ -252,6 +259,10 @@ public final class Options {
 
     public int getRegionCount() {
         return requireNonNullElse(regionCount, profile.getRegionCount());
+    }
+
+    int getRegionEdgeCount() {
+        return regionEdgeCount;
     }
 
     public int getOfflineOfficeCount() {

@@ -1,5 +1,8 @@
 package dev.slicerelay.benchmark.scenario;
 
+import java.sql.SQLException;
+import dev.slicerelay.benchmark.deploy.NodeControl;
+
 import dev.slicerelay.benchmark.deploy.NodeControl.Action;
 import dev.slicerelay.benchmark.deploy.RelayHost;
 import dev.slicerelay.benchmark.measure.Figures;
@@ -13,7 +16,7 @@ import dev.slicerelay.testkit.TcpProxy;
 import java.time.Duration;
 import java.util.List;
 
-/** One relay fails at peak load, and returns. */
+/** One relay, one edge or all edges fail at peak load, and return. */
 final class FailoverScenarios {
     private FailoverScenarios() {}
 
@@ -76,6 +79,35 @@ final class FailoverScenarios {
         return evaluation;
     }
 
+    static Scenario.Evaluation runEdgeKill(Workload workload) throws Exception {
+        NodeControl control = requireEdges(workload);
+        return measureRecovery(
+                workload,
+                "edge-kill",
+                () -> {},
+                () -> control.applyAction(Action.KILL_FIRST_EDGE, List.of()),
+                () -> control.applyAction(Action.START_FIRST_EDGE, List.of()));
+    }
+
+    /** All offices reconnect at once, to edges that open their checkpoints and catch up. */
+    static Scenario.Evaluation runEdgeRestart(Workload workload) throws Exception {
+        NodeControl control = requireEdges(workload);
+        return measureRecovery(
+                workload,
+                "edge-restart",
+                () -> {},
+                () -> control.applyAction(Action.RESTART_EDGES, List.of()),
+                () -> workload.sleepForFraction(1 / 2.0));
+    }
+
+    private static NodeControl requireEdges(Workload workload) throws SQLException {
+        if (workload.getOptions().getRegionCount() == 0) {
+            throw new IllegalArgumentException("scenarios in which edges fail require --regions");
+        }
+        workload.drainDeliveries();
+        return workload.getNodeControl();
+    }
+
     /** After an earlier fault, offices return gradually. Waits for half of the relay's share, and returns its count. */
     private static int awaitOffices(Workload workload, RelayHost relay) {
         int minimumCount = Math.ceilDiv(
@@ -93,7 +125,6 @@ final class FailoverScenarios {
         return runFault(workload, relay, name, () -> {}, fault, repair);
     }
 
-    /** The recovery time ends when every office has applied a transaction that committed after the fault. */
     private static Scenario.Evaluation runFault(
             Workload workload,
             RelayHost relay,
@@ -103,6 +134,14 @@ final class FailoverScenarios {
             Figures.Step repair)
             throws Exception {
         int officeCount = awaitOffices(workload, relay);
+        Scenario.Evaluation recovery = measureRecovery(workload, name, setup, fault, repair);
+        return observations -> recovery.computeFigures(observations).put("relayOfficeCount", officeCount);
+    }
+
+    /** The recovery time ends when every office has applied a transaction that committed after the fault. */
+    private static Scenario.Evaluation measureRecovery(
+            Workload workload, String name, Figures.Step setup, Figures.Step fault, Figures.Step repair)
+            throws Exception {
         try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
             Interval before = workload.sleepForFraction(1 / 6.0);
             setup.run();
@@ -124,7 +163,6 @@ final class FailoverScenarios {
                 long recoveryMicros =
                         observations.findPropagation(probe, probe.offices()).endMicros();
                 return LoadScenarios.describeLoad(observations, new Interval(faultMicros, plotted.endMicros()))
-                        .put("relayOfficeCount", officeCount)
                         .put("faultSeconds", Figures.toSeconds(repairMicros - faultMicros))
                         .put("recoverySeconds", Figures.toSeconds(recoveryMicros - faultMicros));
             };

@@ -32,6 +32,8 @@ public final class Scenarios implements Iterable<String> {
             Map.entry("relay-cut", FailoverScenarios::runCut),
             Map.entry("relay-kill-in-move", FailoverScenarios::runKillDuringMove),
             Map.entry("relay-pause-in-change", FailoverScenarios::runPauseDuringChange),
+            Map.entry("edge-kill", FailoverScenarios::runEdgeKill),
+            Map.entry("edge-restart", FailoverScenarios::runEdgeRestart),
             Map.entry("relay-restart", CostScenarios::runRelayRestart),
             Map.entry("relay-throughput", CostScenarios::runRelayThroughput),
             Map.entry("relay-backlog", CostScenarios::runRelayBacklog),
