@@ -140,6 +140,16 @@ public final class DeliveryHub implements SessionAcceptor {
         readiness.setApplyingBatch(isApplying);
     }
 
+    /** States that this edge has just heard from a parent that {@link #keepsOffices}. */
+    public void recordReadyParent() {
+        readiness.recordReadyParent();
+    }
+
+    /** Returns what heartbeats say: whether the node is ready, or late only because of a large batch. */
+    public boolean keepsOffices() {
+        return readiness.keepsOffices();
+    }
+
     /** Wakes the sessions that wait for a new horizon. */
     public void notifyNewHorizon() {
         Ledger ledger = readiness.serveAttachedLedger();

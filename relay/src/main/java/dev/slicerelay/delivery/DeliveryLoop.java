@@ -60,6 +60,7 @@ final class DeliveryLoop {
     private Message.@Nullable TransferProgress offeredProgress;
 
     private long linkProgressCount;
+    private boolean hasAcknowledged;
     private boolean isTimerPending;
     private boolean isAwaitingHorizon;
 
@@ -149,7 +150,10 @@ final class DeliveryLoop {
     }
 
     SessionStatus getStatus(OfficeReport report, long silenceMillis) {
-        boolean isCurrent = machine.getPhase() == Phase.LIVE && !isReconciliationRequired() && !slice.isWithheld();
+        // A slow office may go from one catch-up to the next, and still has every horizon that it has acknowledged.
+        boolean hasCursor = machine.getPhase() == Phase.LIVE
+                || (machine.getPhase() == Phase.CATCHING_UP && hasAcknowledged && !gate.isPaused());
+        boolean isCurrent = hasCursor && !isReconciliationRequired() && !slice.isWithheld();
         return new SessionStatus(
                 office.getOfficeId(),
                 office.grant().device(),
@@ -214,6 +218,7 @@ final class DeliveryLoop {
         position = report.position();
         positionUsable &= !position.equals(Position.NONE);
         cursor = position;
+        hasAcknowledged = true;
         slot = transfer.getSlot();
         machine.setPhase(Phase.LIVE);
         transfer.close();

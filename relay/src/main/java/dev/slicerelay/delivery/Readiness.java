@@ -29,11 +29,15 @@ final class Readiness {
     private volatile long readySinceNanos;
     private volatile boolean isApplyingBatch;
 
+    /** Until then an edge counts as applying a batch, because its parent may be applying or sending one. */
+    private volatile long parentReadyUntilNanos;
+
     /** States that the ledger includes everything that the source committed before {@code asOfNanos}. */
     record Confirmation(Ledger ledger, long asOfNanos, History history) {}
 
     Readiness(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
+        parentReadyUntilNanos = nanoClock.getAsLong();
     }
 
     void attachLedger(Ledger ledger) {
@@ -93,12 +97,17 @@ final class Readiness {
         isApplyingBatch = isApplying;
     }
 
+    void recordReadyParent() {
+        parentReadyUntilNanos = nanoClock.getAsLong() + READY_TIMEOUT_NANOS;
+    }
+
     /** Returns what heartbeats tell the connected offices. */
     boolean keepsOffices() {
         Confirmation latest = confirmation;
+        long nowNanos = nanoClock.getAsLong();
+        boolean isApplying = isApplyingBatch || parentReadyUntilNanos - nowNanos > 0;
         return latest != null
-                && nanoClock.getAsLong() - latest.asOfNanos()
-                        < (isApplyingBatch ? APPLYING_TIMEOUT_NANOS : READY_TIMEOUT_NANOS);
+                && nowNanos - latest.asOfNanos() < (isApplying ? APPLYING_TIMEOUT_NANOS : READY_TIMEOUT_NANOS);
     }
 
     /** See {@link SessionAcceptor#hasBeenReady}. */

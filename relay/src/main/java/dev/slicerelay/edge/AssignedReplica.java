@@ -42,7 +42,6 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
     /** A rebuild decodes and stores this many records at once. */
     private static final int LOADED_RECORD_COUNT = 4 * ParallelTasks.MAX_THREAD_COUNT;
 
-    private final DeliveryHub hub;
     private final Path spillDirectory;
 
     private @Nullable StagedUpdate update;
@@ -83,7 +82,6 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     public AssignedReplica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
         super(directory, hub, options, checkpointInterval, "its parent");
-        this.hub = hub;
         spillDirectory = directory.resolve(LEDGER_DIRECTORY);
         hub.allowUnconfirmedAdmission();
     }
@@ -263,7 +261,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
                                 ((FeedRecord.KeyChanges) record.get()).changes().reversed(), commit.position());
             }
             if (commit.offices() != null) {
-                hub.endUnservedSessions(ledger);
+                getDeliveryHub().endUnservedSessions(ledger);
             }
         });
         if (nextPolicy != null) {

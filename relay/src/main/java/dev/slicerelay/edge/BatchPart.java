@@ -182,7 +182,7 @@ final class BatchPart {
             gainers.addSlots(editWords, offset, gainedTargets);
             needsImages[row] = needsImages[row]
                     && sets.findLeaf(set, leaf -> !containsAll(gainedTargets, leaf)) == OfficeSets.EMPTY;
-            if ((sets.hasPart(set, sharedLeaf) && containsAll(sharedTargets, gainedTargets))
+            if ((containsAll(sharedTargets, gainedTargets) && sets.hasPart(set, sharedLeaf))
                     || tryReplaceSharedLeaf(set)) {
                 System.arraycopy(sharedRanks, 0, editWords, offset, sharedRanks.length);
             }

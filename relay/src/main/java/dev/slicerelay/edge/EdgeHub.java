@@ -1,5 +1,7 @@
 package dev.slicerelay.edge;
 
+import dev.slicerelay.delivery.FeedThrottle;
+
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.replica.StoreReplica;
 import java.util.Optional;
@@ -41,6 +43,10 @@ public final class EdgeHub {
         EdgeSession session = new EdgeSession(this, edgeName, offices, link);
         sessions.add(session);
         return session;
+    }
+
+    FeedThrottle createThrottle(Link link, Runnable resumeHandler) {
+        return replica.getDeliveryHub().createFeedThrottle(link, resumeHandler);
     }
 
     FeedStream createStream(String edgeName, Subscription subscription) {

@@ -1,5 +1,7 @@
 package dev.slicerelay.edge;
 
+import dev.slicerelay.delivery.FeedThrottle;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.delivery.Link;
@@ -30,6 +32,7 @@ final class EdgeSession implements Link.Listener {
     private final EdgeHub hub;
     private final Supplier<EdgeOffices> offices;
     private final Link link;
+    private final FeedThrottle throttle;
     private final AtomicBoolean isStepRequested = new AtomicBoolean();
 
     private @Nullable FeedStream stream;
@@ -48,6 +51,7 @@ final class EdgeSession implements Link.Listener {
         this.edgeName = edgeName;
         this.offices = offices;
         this.link = link;
+        throttle = hub.createThrottle(link, () -> link.execute(this::continueFeed));
     }
 
     /** Any thread may call it. */
@@ -70,7 +74,7 @@ final class EdgeSession implements Link.Listener {
     CompletableFuture<Optional<FeedStream>> takeStream() {
         CompletableFuture<Optional<FeedStream>> result = new CompletableFuture<>();
         link.execute(() -> {
-            isClosed = true;
+            markClosed();
             link.close();
             runAfterStep(() -> result.complete(removeStream()));
         });
@@ -133,7 +137,7 @@ final class EdgeSession implements Link.Listener {
     public void onClosed() {
         link.execute(() -> {
             if (!isClosed) {
-                isClosed = true;
+                markClosed();
                 runAfterStep(this::suspendStream);
             }
         });
@@ -144,7 +148,10 @@ final class EdgeSession implements Link.Listener {
         if (isClosed || current == null) {
             return;
         }
-        current.sendData(link);
+        current.sendData(link, throttle);
+        if (!hasWork && !isStepRunning && !current.hasUnsentData()) {
+            throttle.endBurst();
+        }
         if (hasWork && !isStepRunning && !current.hasUnsentData()) {
             hasWork = false;
             isStepRunning = true;
@@ -161,7 +168,11 @@ final class EdgeSession implements Link.Listener {
     private void finishStep(FeedStream current, FeedProducer.@Nullable Step result, @Nullable Throwable failure) {
         isStepRunning = false;
         if (result != null) {
-            result.records().forEach(current::addRecord);
+            // A catch-up delays a whole region, so only a rebuild yields to the transfers to offices.
+            if (result.isRebuild() != current.isRebuild()) {
+                throttle.endBurst();
+            }
+            current.addStep(result);
             hasWork |= result.hasMore();
             link.execute(this::continueFeed);
             return;
@@ -173,9 +184,14 @@ final class EdgeSession implements Link.Listener {
                     String.valueOf(requireNonNull(failure).getCause()));
             LOG.debug("Cause of the closed connection", failure);
         }
-        isClosed = true;
+        markClosed();
         releaseStream();
         link.close();
+    }
+
+    private void markClosed() {
+        isClosed = true;
+        throttle.endBurst();
     }
 
     /** The session must be closed, so that no other step follows. */

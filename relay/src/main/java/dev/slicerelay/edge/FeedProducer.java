@@ -84,7 +84,7 @@ final class FeedProducer implements AutoCloseable {
     private record Poll(long receivedNanos, long sentNanos) {}
 
     /** The records of one step. {@code hasMore} is false if the next step has no work until the parent advances. */
-    record Step(List<byte[]> records, boolean hasMore) {}
+    record Step(List<byte[]> records, boolean hasMore, boolean isRebuild) {}
 
     FeedProducer(
             String edgeName,
@@ -146,7 +146,7 @@ final class FeedProducer implements AutoCloseable {
         if (stream != null) {
             stream.suspendPins();
         }
-        return new Step(List.copyOf(records), hasMore);
+        return new Step(List.copyOf(records), hasMore, stream != null && stream.edge.position().equals(Position.NONE));
     }
 
     /** Judges the edge's position. Only a confirmation since the connection was made shows that the source has lost it. */

@@ -1,5 +1,7 @@
 package dev.slicerelay.edge;
 
+import dev.slicerelay.delivery.FeedThrottle;
+
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.protocol.FeedMessage;
 import java.util.ArrayDeque;
@@ -24,13 +26,23 @@ final class FeedStream implements AutoCloseable {
     private final Deque<FeedMessage.Data> unsent = new ArrayDeque<>();
     private long consumedBytes;
     private long sentBytes;
+    private boolean isRebuild;
 
     FeedStream(long id, FeedProducer producer) {
         this.id = id;
         this.producer = producer;
     }
 
-    void addRecord(byte[] record) {
+    void addStep(FeedProducer.Step step) {
+        isRebuild = step.isRebuild();
+        step.records().forEach(this::addRecord);
+    }
+
+    boolean isRebuild() {
+        return isRebuild;
+    }
+
+    private void addRecord(byte[] record) {
         for (int start = 0; start < record.length; ) {
             int end = start + Math.min(MAX_MESSAGE_BYTES, record.length - start);
             unsent.add(new FeedMessage.Data(
@@ -44,10 +56,10 @@ final class FeedStream implements AutoCloseable {
         return !unsent.isEmpty();
     }
 
-    /** Sends what {@code link} and the edge's credit allow. */
-    void sendData(Link link) {
+    /** Sends what {@code link}, the edge's credit and {@code throttle} allow. */
+    void sendData(Link link, FeedThrottle throttle) {
         long previousBytes = sentBytes;
-        while (!unsent.isEmpty() && link.isWritable() && sentBytes - consumedBytes < MAX_UNCONSUMED_BYTES) {
+        while (!unsent.isEmpty() && link.isWritable() && sentBytes - consumedBytes < MAX_UNCONSUMED_BYTES && throttle.tryAcquireBytes(unsent.element().bytes().length, isRebuild)) {
             unconsumed.add(unsent.remove());
             sentBytes += unconsumed.getLast().bytes().length;
             link.send(unconsumed.getLast());

@@ -57,7 +57,7 @@ public final class EdgeNode implements AutoCloseable {
                 options.listen(),
                 control.getAccess(),
                 hub,
-                control.createAcceptor(hub::isReady, replica.getEdgeHub()::openSession),
+                control.createAcceptor(hub::keepsOffices, replica.getEdgeHub()::openSession),
                 (_, _) -> {
                     throw new IllegalStateException("an edge takes commands only from its parent");
                 },

@@ -120,7 +120,7 @@ public final class RelayNode implements AutoCloseable {
                 source,
                 advertised,
                 authenticator,
-                hub::isReady,
+                hub::keepsOffices,
                 resources.createEdgeHub(replica)::openSession,
                 hub::submitWrites));
         Path spillDirectory = options.dataDirectory().resolve(SPILL_DIRECTORY);

@@ -244,6 +244,10 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
         return droppedKeyGuard.isPausing();
     }
 
+    public final DeliveryHub getDeliveryHub() {
+        return hub;
+    }
+
     /** Returns null until a store is loaded. */
     public final @Nullable Published<S> getPublished() {
         return published;

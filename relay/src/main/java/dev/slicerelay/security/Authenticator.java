@@ -1,5 +1,8 @@
 package dev.slicerelay.security;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.control.ControlEntry;
@@ -40,6 +43,10 @@ import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
 public final class Authenticator implements AccessControl, ControlReplica.Listener {
     private final ControlReplica replica;
     private final CredentialIndex index = new CredentialIndex();
+
+    /** By secret hash. Each connection of an edge needs those of its whole region, and one takes a multiplication on the curve. */
+    private final Cache<String, byte[]> publicKeys = Caffeine.newBuilder().maximumSize(1 << 17).executor(Runnable::run).build();
+
     private final List<Consumer<Predicate<String>>> changeListeners = new CopyOnWriteArrayList<>();
 
     private Authenticator(ControlReplica replica) {
@@ -124,12 +131,11 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
         String fingerprint = getSettings().getFingerprint();
         return index.listCredentials(officeId).stream()
                 .flatMap(credential -> credential.token().listAcceptedHashes().stream()
-                        .map(TokenKeys::new)
-                        .map(keys -> new PublicCredential(
+                        .map(hash -> new PublicCredential(
                                 credential.holder(),
-                                keys.deriveKeyId(),
-                                derivePublicKey(keys),
-                                AccessMessage.Permit.create(keys, edges.regionId(), issuedMicros, edges.revokedKeys()),
+                                new TokenKeys(hash).deriveKeyId(),
+                                publicKeys.get(hash, _ -> derivePublicKey(new TokenKeys(hash))),
+                                AccessMessage.Permit.create(new TokenKeys(hash), edges.regionId(), issuedMicros, edges.revokedKeys()),
                                 credential.grant(),
                                 credential.rotation() != null
                                         || credential.token().nextHash() != null

@@ -148,14 +148,16 @@ final class ChildSession implements Link.Listener {
         if (hasLostAccess) {
             link.execute(this::rejectEdge);
             return;
-        } else if ((isComplete || !changes.isEmpty() || !fingerprints.equals(sentFingerprints))) {
-            calls.sendNotification(new DownwardCall.Credentials(isComplete, changes, holder.tokenKey(), fingerprints));
         }
-        sentFingerprints = fingerprints;
+        // The edge may pass on an office's writes as soon as it has that office's credentials.
         EdgeOffices served = credential.grant().ownsOfficeId() ? new EdgeOffices(joinHorizons) : EdgeOffices.NONE;
         if (!served.equals(offices)) {
             offices = served;
         }
+        if ((isComplete || !changes.isEmpty() || !fingerprints.equals(sentFingerprints))) {
+            calls.sendNotification(new DownwardCall.Credentials(isComplete, changes, holder.tokenKey(), fingerprints));
+        }
+        sentFingerprints = fingerprints;
     }
 
     private void rejectEdge() {

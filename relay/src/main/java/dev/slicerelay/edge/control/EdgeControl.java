@@ -6,7 +6,7 @@ import dev.slicerelay.admin.Json;
 import dev.slicerelay.admin.ParentStateStore;
 import dev.slicerelay.admin.SourceProgress;
 import dev.slicerelay.delivery.Link;
-import dev.slicerelay.delivery.SessionAcceptor;
+import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.AccessMessage;
 import dev.slicerelay.protocol.Endpoint;
@@ -57,13 +57,13 @@ public final class EdgeControl implements AutoCloseable {
      *
      * @param feedFactory starts to follow the rows of a new connection
      * @param accessRefresher returns once every connection whose credential has changed is closed
-     * @param sessions tells whether the edge is ready, and when its history was accepted
+     * @param sessions tells whether the edge is ready and when its history was accepted, and learns whether its parent is
      */
     public record Services(
             Function<Link, Link.Listener> feedFactory,
             Runnable accessRefresher,
             EdgeRequestHandler commandHandler,
-            SessionAcceptor sessions) {}
+            DeliveryHub sessions) {}
 
     public EdgeControl(Options options, TokenFile tokenFile) {
         connector = new ParentConnector(
@@ -160,7 +160,6 @@ public final class EdgeControl implements AutoCloseable {
         ParentSession(Link link) {
             this.link = link;
             channel = new CallChannel(link);
-            calls = channel;
         }
 
         @Override
@@ -192,6 +191,8 @@ public final class EdgeControl implements AutoCloseable {
             Services current = requireNonNull(services);
             switch (call) {
                 case DownwardCall.Credentials update -> {
+                    // Until its first credentials, the parent has not determined the scope that it checks each call against.
+                    calls = channel;
                     access.applyUpdate(update);
                     current.accessRefresher().run();
                     var _ = access.renewCertificates(update, connector.getToken())

@@ -1,11 +1,14 @@
 package dev.slicerelay.edge.control;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.slicerelay.delivery.Link;
-import dev.slicerelay.delivery.SessionAcceptor;
+import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
@@ -53,18 +56,20 @@ final class ParentConnector {
 
     /** A connection that lasts this long resets the backoff. */
     private static final Duration STABLE_DURATION = Duration.ofSeconds(5);
+    private static final Duration RECENT_MOVE_AGE = Duration.ofMinutes(1);
 
     private final EdgeControl.Options options;
     private final TokenFile tokenFile;
     private final EdgeTrust trust;
     private final ScheduledExecutorService executor;
     private final Function<ParentLink, Link.Listener> sessionFactory;
-    private final Supplier<SessionAcceptor> edgeSessions;
+    private final Supplier<DeliveryHub> edgeSessions;
     private final Deque<Endpoint> parents;
     private final Map<String, TlsClient> clients = new HashMap<>();
 
     /** The last logged failure of each parent, so that endless retries do not fill the log. */
     private final Map<Endpoint, String> loggedFailures = new HashMap<>();
+    private final List<Long> moveNanos = new ArrayList<>();
 
     private volatile Token token;
     private volatile @Nullable FrameSocket openSocket;
@@ -77,7 +82,7 @@ final class ParentConnector {
             TokenFile tokenFile,
             ScheduledExecutorService executor,
             Function<ParentLink, Link.Listener> sessionFactory,
-            Supplier<SessionAcceptor> edgeSessions) {
+            Supplier<DeliveryHub> edgeSessions) {
         this.edgeSessions = edgeSessions;
         this.options = options;
         this.tokenFile = tokenFile;
@@ -202,21 +207,23 @@ final class ParentConnector {
                         && Optional.ofNullable(other.getServer().edge())
                                 .map(trust::mayServe)
                                 .orElse(true),
-                edgeSessions.get());
+                edgeSessions.get(),
+                countRecentMoves());
         try {
             while (true) {
                 Message received = socket.pollMessage(POLL_INTERVAL_MILLIS);
                 Endpoint target = failover.pollTarget(socket.getSilenceMillis()).orElse(null);
                 if (target != null) {
-                    LOG.info(
-                            "Moving from relay {}, which is silent, not current or of a replaced history, to relay {}",
-                            parent,
-                            target);
+                    LOG.info("Moving from relay {}, which {}, to relay {}", parent, failover.getCause(), target);
+                    moveNanos.add(System.nanoTime());
                     parents.remove(target);
                     parents.addFirst(target);
                     return Optional.empty();
                 } else if (socket.getSilenceMillis() >= SILENCE_TIMEOUT_MILLIS) {
                     throw new SocketTimeoutException("it sent nothing for " + SILENCE_TIMEOUT_MILLIS + " ms");
+                }
+                if (received != null && failover.isParentReady()) {
+                    edgeSessions.get().recordReadyParent();
                 }
                 switch (received == null ? null : exchange.translateInbound(received)) {
                     case null -> {}
@@ -241,6 +248,11 @@ final class ParentConnector {
         } finally {
             link.execute(() -> Optional.ofNullable(session.get()).ifPresent(Link.Listener::onClosed));
         }
+    }
+
+    private int countRecentMoves() {
+        moveNanos.removeIf(nanos -> System.nanoTime() - nanos > RECENT_MOVE_AGE.toNanos());
+        return moveNanos.size();
     }
 
     private void handleRejection(Endpoint parent, Message.Rejection rejection, boolean hasEndedSession) {

@@ -1,5 +1,8 @@
 package dev.slicerelay.edge.control;
 
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
@@ -17,12 +20,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when an edge leaves a parent that is silent or not current. It stays until another one is ready, because that parent still carries
- * revocations and commands. It also leaves a ready parent for one whose history an operator has accepted later: a relay of a former primary
- * that is still writable cannot know that its source was replaced. The reader's thread owns it.
+ * revocations and commands. The other must have been ready throughout a time in which the parent was not, so it is ahead by that much. Overloaded
+ * relays take turns in that, so each recent move doubles the times.
+ *
+ * <p>It also leaves a ready parent for one whose history an operator has accepted later: a relay of a former primary that is still writable cannot
+ * know that its source was replaced. The reader's thread owns it.
  */
 final class ParentFailover {
     private static final Logger LOG = LoggerFactory.getLogger(ParentFailover.class);
     private static final long MAX_SILENCE_MILLIS = 1_750;
+    private static final long MAX_UNREADY_MILLIS = 1_500;
+    private static final int MAX_DOUBLING_COUNT = 3;
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HISTORY_PROBE_INTERVAL = Duration.ofSeconds(10);
     private static final int PROBE_TIMEOUT_MILLIS = 3_000;
@@ -34,8 +42,10 @@ final class ParentFailover {
     private final TlsClient client;
     private final Predicate<FrameSocket> parentCheck;
     private final SessionAcceptor edge;
+    private final int doublingCount;
 
-    private boolean isParentReady = true;
+    private OptionalLong unreadyNanos = OptionalLong.empty();
+    private String cause = "";
     private @Nullable CompletableFuture<Optional<Endpoint>> probes;
     private boolean probesSeekLaterHistory;
     private long nextProbeNanos = System.nanoTime();
@@ -43,7 +53,8 @@ final class ParentFailover {
 
     /** {@code parentCheck} tells whether the edge may follow the other end of a connection. */
     ParentFailover(
-            List<Endpoint> otherParents, TlsClient client, Predicate<FrameSocket> parentCheck, SessionAcceptor edge) {
+            List<Endpoint> otherParents, TlsClient client, Predicate<FrameSocket> parentCheck, SessionAcceptor edge, int recentMoveCount) {
+        doublingCount = Math.min(recentMoveCount, MAX_DOUBLING_COUNT);
         this.edge = edge;
         this.otherParents = otherParents;
         this.client = client;
@@ -51,15 +62,29 @@ final class ParentFailover {
     }
 
     void onHeartbeat(boolean isReady) {
-        isParentReady = isReady;
+        unreadyNanos = isReady ? OptionalLong.empty() : OptionalLong.of(unreadyNanos.orElseGet(System::nanoTime));
+    }
+
+    boolean isParentReady() {
+        return unreadyNanos.isEmpty();
+    }
+
+    /** Returns what is wrong with the parent, once {@link #pollTarget} has returned another. */
+    String getCause() {
+        return cause;
     }
 
     /** Returns the parent to move to now, if any. It never blocks. */
     Optional<Endpoint> pollTarget(long silenceMillis) {
-        boolean isFailing = !isParentReady || silenceMillis >= MAX_SILENCE_MILLIS;
+        boolean isSilent = silenceMillis >= MAX_SILENCE_MILLIS << doublingCount;
+        boolean isFailing = isSilent
+                || (unreadyNanos.isPresent()
+                        && System.nanoTime() - unreadyNanos.getAsLong()
+                                >= TimeUnit.MILLISECONDS.toNanos(MAX_UNREADY_MILLIS << doublingCount));
         if (probes != null && probes.isDone()) {
             Optional<Endpoint> target = probes.join();
             probes = null;
+            cause = probesSeekLaterHistory ? "has a replaced history" : isSilent ? "is silent" : "is not current";
             nextProbeNanos = System.nanoTime() + PROBE_INTERVAL.toNanos();
             return target.filter(_ -> isFailing || probesSeekLaterHistory);
         } else if (probes == null && !otherParents.isEmpty()) {
@@ -78,7 +103,7 @@ final class ParentFailover {
     private void startProbes(boolean seeksLaterHistory) {
         probesSeekLaterHistory = seeksLaterHistory;
         Message.Probe probe =
-                new Message.Probe(MIN_READY_MILLIS, edge.getAcceptedMicros() + (seeksLaterHistory ? 1 : 0));
+                seeksLaterHistory ? new Message.Probe(MIN_READY_MILLIS, edge.getAcceptedMicros() + 1) : new Message.Probe(MIN_READY_MILLIS << doublingCount, edge.getAcceptedMicros());
         probes = CompletableFuture.supplyAsync(
                 () -> otherParents.stream()
                         .filter(parent -> isReady(parent, probe))

@@ -21,7 +21,7 @@ public final class SlotEdits {
 
     private int lastInterned = -1;
 
-    /** What all edits have in common. If they {@code replace} a set, all of its previous members leave it. */
+    /** What all edits have in common. With {@code replaces}, all previous members leave a set. */
     public record Form(boolean replaces, SlotRanks removed, SlotRanks added) {
         public static Form forReplacements(BitSet slots) {
             return new Form(true, SlotRanks.NONE, new SlotRanks(slots));
