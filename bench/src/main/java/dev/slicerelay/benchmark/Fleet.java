@@ -202,12 +202,8 @@ final class Fleet {
         awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
         EdgeHost host = new EdgeHost(product, monitor, routes);
-        EdgeProcess edge = host
-                .startEdge(
-                        index,
-                        "0.0.0.0:" + getPort(edgeAddresses.get(index)),
-                        relayAddresses,
-                        getNodeDirectory(options));
+        EdgeProcess edge = host.startEdge(
+                index, "0.0.0.0:" + getPort(edgeAddresses.get(index)), relayAddresses, getNodeDirectory(options));
         followSteps(records, step -> host.applyAction(step.action()));
         awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
         product.requireLiveNodes();
@@ -314,7 +310,10 @@ final class Fleet {
             int stepIndex = stepCount.getAndIncrement();
             records.addRecord(qualifyName("step-" + stepIndex), new Step(action, offices));
             awaitRecords(
-                    records, "step-complete-" + stepIndex, relayAddresses.size() + edgeAddresses.size() + officeMachineCount, Integer.class);
+                    records,
+                    "step-complete-" + stepIndex,
+                    relayAddresses.size() + edgeAddresses.size() + officeMachineCount,
+                    Integer.class);
         };
         return run.runScenarios(product, nodeControl, setup, end -> {
             records.addRecord(qualifyName("end"), end);

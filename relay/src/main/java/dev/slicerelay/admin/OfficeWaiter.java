@@ -1,13 +1,12 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.delivery.SessionStatus;
-
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.PendingDefinition;
+import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.security.TokenSummary;
@@ -308,7 +307,10 @@ public final class OfficeWaiter {
         SessionReport report = office.report();
         return report.phase() == SessionStatus.Phase.RECONCILING
                 || report.applied().horizon()
-                        < currentReports.getOrDefault(office.id(), report).applied().horizon();
+                        < currentReports
+                                .getOrDefault(office.id(), report)
+                                .applied()
+                                .horizon();
     }
 
     /** The counts need never agree while refusals continue, but a list that began after the target includes it. */

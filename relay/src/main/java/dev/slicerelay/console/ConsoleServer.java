@@ -1,8 +1,7 @@
 package dev.slicerelay.console;
 
-import dev.slicerelay.admin.NodeOperations;
-
 import dev.slicerelay.admin.DeliveryStatistics;
+import dev.slicerelay.admin.NodeOperations;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Endpoint;
@@ -74,7 +73,8 @@ public final class ConsoleServer implements AutoCloseable {
         console = new Console(
                 authenticator,
                 monitor,
-                new Routes(source, authenticator, operations, monitor, Metrics.forRelay(operations, statistics, monitor)));
+                new Routes(
+                        source, authenticator, operations, monitor, Metrics.forRelay(operations, statistics, monitor)));
     }
 
     /** Serves an edge's metrics and readiness, without TLS. They have no name of an office. */
@@ -115,6 +115,8 @@ public final class ConsoleServer implements AutoCloseable {
                         new HttpServerCodec(),
                         new HttpContentCompressor(StandardCompressionOptions.gzip()),
                         new RequestHandler(
-                                current == null ? request -> basicRoutes.handleRequest(request) : current.routes::handleRequest));
+                                current == null
+                                        ? request -> basicRoutes.handleRequest(request)
+                                        : current.routes::handleRequest));
     }
 }

@@ -2,8 +2,8 @@ package dev.slicerelay.console;
 
 import dev.slicerelay.admin.DeliveryStatistics;
 import dev.slicerelay.admin.FleetStatus;
-import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.NodeOperations;
+import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.model.Warning;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -83,11 +83,13 @@ final class Metrics {
                 "source_up",
                 "1 if this relay can read the source",
                 gauge -> gauge.call(monitor.findFleet().isPresent() ? 1 : 0));
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "capture_blocked",
                 "1 if delivery is paused until an operator acts",
                 (fleet, gauge) -> gauge.call(fleet.source().blocked() ? 1 : 0));
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "warnings",
                 "Warnings that status shows",
                 (fleet, gauge) -> {
@@ -96,15 +98,18 @@ final class Metrics {
                     }
                 },
                 "kind");
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "journal_bytes",
                 "Size of the journal in the source",
                 (fleet, gauge) -> gauge.call((double) fleet.source().journalBytes()));
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "journal_age_seconds",
                 "Age of the oldest horizon in the journal",
                 (fleet, gauge) -> gauge.call(fleet.source().journalAgeMillis() / 1000.0));
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "oldest_transaction_seconds",
                 "Age of the oldest open writing transaction in the source",
                 (fleet, gauge) -> {
@@ -114,7 +119,8 @@ final class Metrics {
     }
 
     private void registerEdgeMetrics(FleetMonitor monitor) {
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "edge_state",
                 "1 for the edge's current state",
                 (fleet, gauge) -> fleet.edges()
@@ -122,7 +128,8 @@ final class Metrics {
                                 gauge.call(1, edge.name(), edge.state().name().toLowerCase(Locale.ROOT))),
                 "edge",
                 "state");
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "edge_lag_seconds",
                 "Age of the oldest horizon that the edge lacks, or 0 while it is down",
                 (fleet, gauge) -> fleet.edges().forEach(edge -> gauge.call(edge.lagMillis() / 1000.0, edge.name())),
@@ -130,32 +137,37 @@ final class Metrics {
     }
 
     private void registerOfficeMetrics(FleetMonitor monitor) {
-        addOfficeGauge(monitor, 
+        addOfficeGauge(
+                monitor,
                 "state",
                 "1 for the office's current state",
                 (office, gauge) -> gauge.call(
                         1, office.toDeviceId().toString(), office.state().name().toLowerCase(Locale.ROOT)),
                 "office",
                 "state");
-        addOfficeGauge(monitor, 
+        addOfficeGauge(
+                monitor,
                 "lag_seconds",
                 "Age of the oldest committed change that the office lacks",
                 (office, gauge) -> gauge.call(
                         office.lagMillis() / 1000.0, office.toDeviceId().toString()),
                 "office");
-        addOfficeGauge(monitor, 
+        addOfficeGauge(
+                monitor,
                 "rows",
                 "Replicated rows in the office database",
                 (office, gauge) -> gauge.call(
                         (double) office.rowCount(), office.toDeviceId().toString()),
                 "office");
-        addOfficeGauge(monitor, 
+        addOfficeGauge(
+                monitor,
                 "repaired_rows",
                 "Rows that audits have repaired in the office's current session",
                 (office, gauge) -> gauge.call(
                         (double) office.repairedRowCount(), office.toDeviceId().toString()),
                 "office");
-        addOfficeGauge(monitor, 
+        addOfficeGauge(
+                monitor,
                 "exception_rows",
                 "Parked, held and retained rows",
                 (office, gauge) -> {
@@ -169,19 +181,22 @@ final class Metrics {
                 "state");
     }
 
-    private void addOfficeGauge(FleetMonitor monitor, 
+    private void addOfficeGauge(
+            FleetMonitor monitor,
             String name,
             String help,
             BiConsumer<OfficeStatus, GaugeWithCallback.Callback> reader,
             String... labelNames) {
-        addFleetGauge(monitor, 
+        addFleetGauge(
+                monitor,
                 "office_" + name,
                 help,
                 (fleet, gauge) -> fleet.offices().forEach(office -> reader.accept(office, gauge)),
                 labelNames);
     }
 
-    private void addFleetGauge(FleetMonitor monitor, 
+    private void addFleetGauge(
+            FleetMonitor monitor,
             String name,
             String help,
             BiConsumer<FleetStatus, GaugeWithCallback.Callback> reader,

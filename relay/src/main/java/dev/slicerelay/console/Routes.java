@@ -1,9 +1,8 @@
 package dev.slicerelay.console;
 
-import dev.slicerelay.admin.NodeOperations;
-
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
+import dev.slicerelay.admin.NodeOperations;
 import dev.slicerelay.admin.OfficeLedger;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayOperations;

@@ -31,6 +31,7 @@ final class DirtyRows implements AutoCloseable {
     private final SpillBuffer storage;
     private final Deque<SpillBuffer.Handle> keyBlocks = new ArrayDeque<>();
     private final ByteWriter openKeys = new ByteWriter();
+    private final ByteReader unreadKeys = new ByteReader(new byte[0]);
     private final LostKeys lostKeys;
 
     /** {@code lostKeys} also receives each queued key. */
@@ -89,12 +90,9 @@ final class DirtyRows implements AutoCloseable {
         SetEncoder sets = new SetEncoder(
                 scope,
                 queue.openList(SlotEdits.Form.forReplacements(scope.getMapping().getTargets())));
-        if (!keyBlocks.isEmpty()) {
-            collectKeys(storage.readBytes(keyBlocks.remove()), sets);
+        if (!tryCollectKeys(sets)) {
             return false;
         }
-        collectKeys(openKeys.toByteArray(), sets);
-        openKeys.clear();
         int remainingCount = ChunkCodec.MAX_ROW_COUNT;
         for (int table = 0; table < dirtyRows.size(); table++) {
             int[] rows = dirtyRows.get(table).limit(remainingCount).toArray();
@@ -109,10 +107,24 @@ final class DirtyRows implements AutoCloseable {
         return true;
     }
 
-    private void collectKeys(byte[] block, SetEncoder sets) {
-        for (ByteReader input = new ByteReader(block); input.hasRemaining(); ) {
-            int table = (int) input.readVarint();
-            byte[] key = input.readBytes();
+    /** Returns whether no key is left. */
+    private boolean tryCollectKeys(SetEncoder sets) {
+        if (!unreadKeys.hasRemaining() && !keyBlocks.isEmpty()) {
+            unreadKeys.reset(storage.readBytes(keyBlocks.remove()));
+        }
+        collectKeys(sets);
+        if (!unreadKeys.hasRemaining() && keyBlocks.isEmpty()) {
+            unreadKeys.reset(openKeys.toByteArray());
+            openKeys.clear();
+            collectKeys(sets);
+        }
+        return !unreadKeys.hasRemaining() && keyBlocks.isEmpty();
+    }
+
+    private void collectKeys(SetEncoder sets) {
+        while (unreadKeys.hasRemaining() && sets.isWithinBudget()) {
+            int table = (int) unreadKeys.readVarint();
+            byte[] key = unreadKeys.readBytes();
             int row = parent.getStore().findRow(table, key);
             if (row == Slices.NOT_FOUND || !collectRow(table, row, sets)) {
                 sets.rows.addKey(table, key, sets.internSet(OfficeSets.EMPTY));

@@ -1,7 +1,6 @@
 package dev.slicerelay.edge;
 
 import dev.slicerelay.delivery.FeedThrottle;
-
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.replica.StoreReplica;
 import java.util.Optional;

@@ -1,9 +1,8 @@
 package dev.slicerelay.edge;
 
-import dev.slicerelay.delivery.FeedThrottle;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.delivery.FeedThrottle;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.FeedMessage;

@@ -146,7 +146,10 @@ final class FeedProducer implements AutoCloseable {
         if (stream != null) {
             stream.suspendPins();
         }
-        return new Step(List.copyOf(records), hasMore, stream != null && stream.edge.position().equals(Position.NONE));
+        return new Step(
+                List.copyOf(records),
+                hasMore,
+                stream != null && stream.edge.position().equals(Position.NONE));
     }
 
     /** Judges the edge's position. Only a confirmation since the connection was made shows that the source has lost it. */

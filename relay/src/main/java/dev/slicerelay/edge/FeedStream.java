@@ -1,7 +1,6 @@
 package dev.slicerelay.edge;
 
 import dev.slicerelay.delivery.FeedThrottle;
-
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.protocol.FeedMessage;
 import java.util.ArrayDeque;
@@ -59,7 +58,10 @@ final class FeedStream implements AutoCloseable {
     /** Sends what {@code link}, the edge's credit and {@code throttle} allow. */
     void sendData(Link link, FeedThrottle throttle) {
         long previousBytes = sentBytes;
-        while (!unsent.isEmpty() && link.isWritable() && sentBytes - consumedBytes < MAX_UNCONSUMED_BYTES && throttle.tryAcquireBytes(unsent.element().bytes().length, isRebuild)) {
+        while (!unsent.isEmpty()
+                && link.isWritable()
+                && sentBytes - consumedBytes < MAX_UNCONSUMED_BYTES
+                && throttle.tryAcquireBytes(unsent.element().bytes().length, isRebuild)) {
             unconsumed.add(unsent.remove());
             sentBytes += unconsumed.getLast().bytes().length;
             link.send(unconsumed.getLast());

@@ -1,12 +1,11 @@
 package dev.slicerelay.relay;
 
-import dev.slicerelay.console.ConsoleServer;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.NodeOperations;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.StatePublisher;
+import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.SessionStatus;

@@ -1,10 +1,9 @@
 package dev.slicerelay.security;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlReplica;
 import dev.slicerelay.delivery.Grant;
@@ -45,7 +44,8 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
     private final CredentialIndex index = new CredentialIndex();
 
     /** By secret hash. Each connection of an edge needs those of its whole region, and one takes a multiplication on the curve. */
-    private final Cache<String, byte[]> publicKeys = Caffeine.newBuilder().maximumSize(1 << 17).executor(Runnable::run).build();
+    private final Cache<String, byte[]> publicKeys =
+            Caffeine.newBuilder().maximumSize(1 << 17).executor(Runnable::run).build();
 
     private final List<Consumer<Predicate<String>>> changeListeners = new CopyOnWriteArrayList<>();
 
@@ -135,7 +135,8 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
                                 credential.holder(),
                                 new TokenKeys(hash).deriveKeyId(),
                                 publicKeys.get(hash, _ -> derivePublicKey(new TokenKeys(hash))),
-                                AccessMessage.Permit.create(new TokenKeys(hash), edges.regionId(), issuedMicros, edges.revokedKeys()),
+                                AccessMessage.Permit.create(
+                                        new TokenKeys(hash), edges.regionId(), issuedMicros, edges.revokedKeys()),
                                 credential.grant(),
                                 credential.rotation() != null
                                         || credential.token().nextHash() != null

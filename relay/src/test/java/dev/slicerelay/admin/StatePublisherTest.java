@@ -1,8 +1,5 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.protocol.Peer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,11 +7,13 @@ import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;
+import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.Peer;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.security.RelayControl;
 import dev.slicerelay.source.Source;

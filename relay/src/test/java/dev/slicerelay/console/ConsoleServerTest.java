@@ -97,7 +97,7 @@ final class ConsoleServerTest {
     void passwordHasNoEffectWithoutTlsOffLoopback() throws IOException {
         try (FleetMonitor monitor = new FleetMonitor(source)) {
             Routes routes = new Routes(
-                    source, authenticator, relay, monitor, new Metrics(relay, publisher.getStatistics(), monitor));
+                    source, authenticator, relay, monitor, Metrics.forRelay(relay, publisher.getStatistics(), monitor));
             for (String path : ROW_DATA_PATHS) {
                 assertThat(routes.handleRequest(new Request(path, Map.of("office", List.of("1")), authorization, false))
                                 .status())

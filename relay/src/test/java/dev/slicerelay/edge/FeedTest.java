@@ -306,6 +306,33 @@ class FeedTest {
         }
     }
 
+    /** The log has an entry for each office, and all of them select from the same rows. */
+    @Test
+    void catchUpAcrossAMoveSendsEachLostKeyOnce() {
+        int officeCount = 20;
+        List<Integer> shares = IntStream.range(0, officeCount * ITEM_COUNT)
+                .filter(share -> new Random(31L * share).nextLong() % 4 != 0 && share % ITEM_COUNT % 3 == 2)
+                .boxed()
+                .toList();
+        IntStream.range(10, 10 + officeCount).forEach(office -> feed.parent.upsertRow(0, 0, encodeRow(office)));
+        shares.forEach(share ->
+                feed.parent.upsertRow(SHARE, 0, encodeRow(share, 10 + share / ITEM_COUNT, share % ITEM_COUNT)));
+        feed.commitBatch();
+        feed.setOffices(IntStream.range(10, 10 + officeCount)
+                .mapToObj(Integer::toString)
+                .toList());
+        commitAndCheck();
+        long itemCount = feed.getEdgeStore().getRowCount() - officeCount - shares.size();
+
+        feed.disconnect();
+        shares.forEach(share -> feed.parent.deleteRow(SHARE, 0, encodeRow(share)));
+        disconnectBeyondTheWindow();
+        records.clear();
+        feed.connect();
+        commitAndCheck();
+        assertThat(streamItemKeys().count()).isEqualTo(itemCount).isGreaterThan(900);
+    }
+
     @Test
     void continuesAFirstCopyOnEachNewConnection() {
         IntStream.range(0, 600)

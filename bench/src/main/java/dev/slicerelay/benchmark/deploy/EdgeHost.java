@@ -1,9 +1,5 @@
 package dev.slicerelay.benchmark.deploy;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Optional;
-
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Scale;
 import dev.slicerelay.testkit.EdgeProcess;
@@ -11,6 +7,9 @@ import dev.slicerelay.testkit.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /** The edge processes of one machine, with default settings. Each region has the same number of edges. */
 public final class EdgeHost {

@@ -176,7 +176,12 @@ public final class OfficeHost implements AutoCloseable {
                         office -> processes.put(
                                 office,
                                 product.replaceMainClass(requireNonNull(processes.get(office)), SpoolProbe.class)));
-            case RESTART_RELAYS, KILL_FIRST_RELAY, START_FIRST_RELAY, KILL_FIRST_EDGE, START_FIRST_EDGE, RESTART_EDGES -> {}
+            case RESTART_RELAYS,
+                    KILL_FIRST_RELAY,
+                    START_FIRST_RELAY,
+                    KILL_FIRST_EDGE,
+                    START_FIRST_EDGE,
+                    RESTART_EDGES -> {}
         }
     }
 

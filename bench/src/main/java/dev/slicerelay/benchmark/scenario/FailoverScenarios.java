@@ -1,8 +1,6 @@
 package dev.slicerelay.benchmark.scenario;
 
-import java.sql.SQLException;
 import dev.slicerelay.benchmark.deploy.NodeControl;
-
 import dev.slicerelay.benchmark.deploy.NodeControl.Action;
 import dev.slicerelay.benchmark.deploy.RelayHost;
 import dev.slicerelay.benchmark.measure.Figures;
@@ -13,6 +11,7 @@ import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.TcpProxy;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.admin.Json;
 import dev.slicerelay.admin.ParentStateStore;
 import dev.slicerelay.admin.SourceProgress;
-import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.delivery.Link;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.AccessMessage;
 import dev.slicerelay.protocol.Endpoint;
@@ -191,7 +191,8 @@ public final class EdgeControl implements AutoCloseable {
             Services current = requireNonNull(services);
             switch (call) {
                 case DownwardCall.Credentials update -> {
-                    // Until its first credentials, the parent has not determined the scope that it checks each call against.
+                    // Until its first credentials, the parent has not determined the scope that it checks each call
+                    // against.
                     calls = channel;
                     access.applyUpdate(update);
                     current.accessRefresher().run();

@@ -1,14 +1,11 @@
 package dev.slicerelay.edge.control;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.delivery.Link;
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
@@ -28,9 +25,11 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
@@ -56,6 +55,7 @@ final class ParentConnector {
 
     /** A connection that lasts this long resets the backoff. */
     private static final Duration STABLE_DURATION = Duration.ofSeconds(5);
+
     private static final Duration RECENT_MOVE_AGE = Duration.ofMinutes(1);
 
     private final EdgeControl.Options options;
@@ -69,6 +69,7 @@ final class ParentConnector {
 
     /** The last logged failure of each parent, so that endless retries do not fill the log. */
     private final Map<Endpoint, String> loggedFailures = new HashMap<>();
+
     private final List<Long> moveNanos = new ArrayList<>();
 
     private volatile Token token;

@@ -1,8 +1,5 @@
 package dev.slicerelay.edge.control;
 
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
@@ -12,7 +9,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,7 +52,11 @@ final class ParentFailover {
 
     /** {@code parentCheck} tells whether the edge may follow the other end of a connection. */
     ParentFailover(
-            List<Endpoint> otherParents, TlsClient client, Predicate<FrameSocket> parentCheck, SessionAcceptor edge, int recentMoveCount) {
+            List<Endpoint> otherParents,
+            TlsClient client,
+            Predicate<FrameSocket> parentCheck,
+            SessionAcceptor edge,
+            int recentMoveCount) {
         doublingCount = Math.min(recentMoveCount, MAX_DOUBLING_COUNT);
         this.edge = edge;
         this.otherParents = otherParents;
@@ -102,8 +105,9 @@ final class ParentFailover {
 
     private void startProbes(boolean seeksLaterHistory) {
         probesSeekLaterHistory = seeksLaterHistory;
-        Message.Probe probe =
-                seeksLaterHistory ? new Message.Probe(MIN_READY_MILLIS, edge.getAcceptedMicros() + 1) : new Message.Probe(MIN_READY_MILLIS << doublingCount, edge.getAcceptedMicros());
+        Message.Probe probe = seeksLaterHistory
+                ? new Message.Probe(MIN_READY_MILLIS, edge.getAcceptedMicros() + 1)
+                : new Message.Probe(MIN_READY_MILLIS << doublingCount, edge.getAcceptedMicros());
         probes = CompletableFuture.supplyAsync(
                 () -> otherParents.stream()
                         .filter(parent -> isReady(parent, probe))

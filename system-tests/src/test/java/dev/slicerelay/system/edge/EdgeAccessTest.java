@@ -1,6 +1,5 @@
 package dev.slicerelay.system.edge;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,16 +1,11 @@
 package dev.slicerelay.system.edge;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import dev.slicerelay.testkit.Ports;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.model.Release;
 import dev.slicerelay.system.ClusterFixture;
+import dev.slicerelay.system.DocumentSchema;
 import dev.slicerelay.system.RegionSchema;
 import dev.slicerelay.system.ShopSchema;
 import dev.slicerelay.testkit.Database;
@@ -20,8 +15,14 @@ import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.Ports;
+import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,27 @@ final class EdgeCommandsTest {
         assertThat(revoked.awaitExit()).isEqualTo(1);
         edges.awaitEdge(north, "lacksRevocations", "false");
         edges.awaitEdge(south, "lacksPauses", "false");
+    }
+
+    @Test
+    void edgeMovesToAnotherParentWhenItsOwnHasLostTheSource() {
+        fixture.allowWarning(DocumentSchema.SOURCE_OUTAGE_WARNINGS + "|Cannot publish the state of edges");
+        List<TcpProxy> sourceLinks = Stream.generate(
+                        () -> cluster.startProxy(PostgresServer.getShared().getPort()))
+                .limit(2)
+                .toList();
+        List<String> parents = sourceLinks.stream()
+                .map(link -> cluster.startRelay(link.routeDatabase(fixture.getSource()))
+                        .getAddress())
+                .toList();
+        EdgeProcess edge = cluster.startRegionEdge(RegionSchema.NORTH, parents);
+        edges.awaitEdge(edge, "state", "ready");
+        int index = parents.indexOf(edges.readEdge(edge).path("parent").asText());
+
+        sourceLinks.get(index).blackhole();
+        edges.awaitEdge(edge, "parent", parents.get(1 - index));
+        edges.awaitEdge(edge, "state", "ready");
+        sourceLinks.get(index).heal();
     }
 
     @Test
