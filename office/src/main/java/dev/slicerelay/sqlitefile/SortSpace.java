@@ -36,6 +36,10 @@ public final class SortSpace implements Closeable {
         maxSortEntryCount = maxSortByteCount / (3 * Long.BYTES);
     }
 
+    public Path getDirectory() {
+        return spillDirectory;
+    }
+
     void registerSorter(ChangeSorter sorter) {
         sorters.add(sorter);
     }

@@ -217,6 +217,20 @@ public final class ChangeLog {
         return columns.stream().map(column -> column.withInitialValue(null)).toList();
     }
 
+    /** Returns this log on {@code overlay}, a page merge's uncommitted version, from which it deletes the merge's {@link #listEntries}. */
+    public ChangeLog takeOverCommit(Dialect overlay, long commitCount) throws SQLException {
+        ChangeLog copy = new ChangeLog(overlay);
+        copy.tableIds = tableIds;
+        maxEntryCounts.clear();
+        if (!tableIds.isEmpty()) {
+            overlay.getSession()
+                    .executeUpdate(
+                            "DELETE FROM " + LoggedChange.TABLE_NAME + " WHERE change_id >= ?",
+                            commitCount * IDS_PER_COMMIT);
+        }
+        return copy;
+    }
+
     /** Returns the entries of a transaction that will apply all {@code chunks} without SQL, as commit {@code commitCount}. */
     public List<LoggedChange> listEntries(
             @Nullable Schema stored, Schema next, Iterable<Message.Chunk> chunks, long commitCount)

@@ -8,18 +8,16 @@ import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.RemovalRefusedException;
+import dev.slicerelay.office.apply.changelog.ChangeLog;
 import dev.slicerelay.office.apply.dialect.AmountStorage.MissingDigitsColumnException;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
-import dev.slicerelay.office.apply.merge.MergeOutcome;
-import dev.slicerelay.office.apply.merge.MergeRequest;
 import dev.slicerelay.office.apply.merge.PageMerger;
 import dev.slicerelay.office.apply.merge.RowPrefetcher;
 import dev.slicerelay.office.apply.migration.OrphanedTables;
 import dev.slicerelay.office.apply.rows.DeliveredRowReader;
 import dev.slicerelay.office.apply.rows.OverwrittenValues;
-import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -59,10 +57,11 @@ final class DatabaseWriter implements AutoCloseable {
     private final StrategySelector selector;
     private final DeliveredRowReader rowReader;
     private final PageMerger merger;
+    private final DeliveryMerger deliveryMerger;
     private final ChildIndexer childIndexer;
     private final TableOrders tableOrders;
     private final RowPrefetcher prefetcher;
-    private final MergeReporter mergeReporter = new MergeReporter();
+    private final MergeReporter mergeReporter;
     private final RetryPass retryPass = new RetryPass();
     private final Map<String, Long> resolvedCounts = new HashMap<>();
     private StoredState state;
@@ -80,11 +79,13 @@ final class DatabaseWriter implements AutoCloseable {
         this.drift = drift;
         stateTables = new StateTables(dialect);
         orphanedTables = new OrphanedTables(dialect);
-        executor = new WorkExecutor(dialect, stateTables, drift);
+        executor = new WorkExecutor(dialect, stateTables, drift, new ChangeLog(dialect));
         childIndexer = new ChildIndexer(dialect, executor, this::pollExternalWrites, this::runOrInvalidate);
         rowReader = new DeliveredRowReader(dialect);
         selector = new StrategySelector(dialect, thresholds.minMergedRowCount());
         merger = new PageMerger(dialect, stateTables);
+        mergeReporter = new MergeReporter(thresholds.minMergedRowCount());
+        deliveryMerger = new DeliveryMerger(merger, executor, drift, mergeReporter, this::pollExternalWrites);
         prefetcher = new RowPrefetcher(dialect, executor::findCatalog);
         tableOrders = new TableOrders(dialect, merger, thresholds, this::runOrInvalidate, () -> {
             checkStorage();
@@ -163,7 +164,9 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     long getExceptionWriteCount() {
-        return stateTables.getExceptionWriteCount() + executor.getUnkeyedRows().getVersion();
+        return stateTables.getExceptionWriteCount()
+                + deliveryMerger.getExceptionWriteCount()
+                + executor.getUnkeyedRows().getVersion();
     }
 
     String describeError(SQLException error) {
@@ -324,11 +327,11 @@ final class DatabaseWriter implements AutoCloseable {
 
     private boolean tryMergeWithDigitsColumns(TransactionWork work, long rowCount) throws SQLException {
         try {
-            return tryMerge(work, work.chunks(), rowCount);
+            return tryMerge(work, rowCount);
         } catch (MissingDigitsColumnException _) {
             dialect.getAmountStorage().requestColumns(work.schema(), work.chunks());
             executor.invalidateBinding();
-            // A merge cannot share a transaction with SQL. A first load adds the columns of its new tables itself.
+            // The merge needs the columns in its layouts. A first load adds the columns of its new tables itself.
             runOrInvalidate(() -> {
                 dialect.getTransactions().beginTransaction();
                 pollExternalWrites();
@@ -344,7 +347,7 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     /** Returns false, with nothing changed, if the delivery needs SQL. */
-    private boolean tryMerge(TransactionWork work, Iterable<Message.Chunk> chunks, long rowCount) throws SQLException {
+    private boolean tryMerge(TransactionWork work, long rowCount) throws SQLException {
         SchemaChange schemaChange = compareSchema(work.schema());
         if (schemaChange == SchemaChange.MIGRATION) {
             mergeReporter.reportSchemaChange(rowCount);
@@ -354,37 +357,26 @@ final class DatabaseWriter implements AutoCloseable {
             return false;
         }
         boolean isFirstLoad = schemaChange == SchemaChange.FIRST_SCHEMA;
-        long startNanos = System.nanoTime();
-        MergeRequest request = new MergeRequest(
-                isFirstLoad ? work.schema() : local.schema(),
-                local.pending(),
-                chunks,
+        Optional<DeliveryMerger.Commit> commit = deliveryMerger.tryMerge(
+                work,
+                rowCount,
+                storedSchema,
+                storedSchema != null && !removalLimits.limits().isEmpty(),
                 state,
-                rowCountDelta -> createNextState(work, rowCountDelta),
-                executor::findCatalog,
-                this::pollExternalWrites,
-                isFirstLoad ? () -> executor.createEmptyTables(work) : null,
-                executor.getChangeLog().listEntries(storedSchema, work.schema(), chunks, state.commitCount() + 1));
-        return switch (merger.mergeDelivery(request)) {
-            case MergeOutcome.Declined(String reason) -> {
-                mergeReporter.reportDecline(rowCount, reason);
-                yield false;
-            }
-            case MergeOutcome.Merged(StoredState next, long rowCountDelta) -> {
-                state = next;
-                drift.addRowCount(rowCountDelta);
-                if (isFirstLoad) {
-                    storedSchema = work.schema();
-                    local = new LocalState(storedSchema, new PendingChanges(storedSchema), List.of());
-                    drift.recordNoOrphans();
-                    work.previous().pending().close();
-                }
-                dialect.getWriteMonitor().recordCommit();
-                pollAfterLongCommit();
-                mergeReporter.reportMerge(rowCount, System.nanoTime() - startNanos);
-                yield true;
-            }
-        };
+                rowCountDelta -> createNextState(work, rowCountDelta));
+        if (commit.isEmpty()) {
+            return false;
+        }
+        recordCommit(
+                work, commit.get().state(), commit.get().local(), commit.get().rowCountDelta());
+        if (isFirstLoad) {
+            drift.recordNoOrphans();
+        }
+        if (work.previous().pending() != local.pending()) {
+            work.previous().pending().close();
+        }
+        pollAfterLongCommit();
+        return true;
     }
 
     private boolean isMergeWithinRemovalLimits() throws SQLException {
@@ -554,17 +546,22 @@ final class DatabaseWriter implements AutoCloseable {
             usable = dialect.classifyError(e).isCausedByRow();
             throw e;
         }
-        state = next;
-        storedSchema = work.schema();
-        local = result.state();
-        dialect.getWriteMonitor().recordCommit();
-        drift.addRowCount(result.rowCountDelta());
-        local.pending().getResolvedCounts().forEach((table, count) -> resolvedCounts.merge(table, count, Long::sum));
-        runOrInvalidate(local.pending()::commitTransaction);
+        recordCommit(work, next, result.state(), result.rowCountDelta());
         result.afterCommit().run();
         if (!local.schema().equals(work.previous().schema())) {
             pollAfterLongCommit();
         }
+    }
+
+    private void recordCommit(TransactionWork work, StoredState next, LocalState nextLocal, long rowCountDelta)
+            throws SQLException {
+        state = next;
+        storedSchema = work.schema();
+        local = nextLocal;
+        dialect.getWriteMonitor().recordCommit();
+        drift.addRowCount(rowCountDelta);
+        local.pending().getResolvedCounts().forEach((table, count) -> resolvedCounts.merge(table, count, Long::sum));
+        runOrInvalidate(local.pending()::commitTransaction);
     }
 
     /** Returns the failure of the rollback, if any. */

@@ -75,12 +75,12 @@ final class WorkExecutor {
      */
     record Result(LocalState state, long rowCountDelta, Runnable afterCommit) {}
 
-    WorkExecutor(Dialect dialect, StateTables stateTables, DriftMonitor drift) {
+    WorkExecutor(Dialect dialect, StateTables stateTables, DriftMonitor drift, ChangeLog changeLog) {
         this.dialect = dialect;
         this.stateTables = stateTables;
         this.drift = drift;
         unkeyedRows = new UnkeyedRowList(dialect);
-        changeLog = new ChangeLog(dialect);
+        this.changeLog = changeLog;
     }
 
     /** Returns whether the last migration could not create some index, trigger or primary key. */
@@ -191,6 +191,11 @@ final class WorkExecutor {
 
     ChangeLog getChangeLog() {
         return changeLog;
+    }
+
+    /** Follows {@link #executeWork}, and records that a page merge has written the rows of {@code delivery} other than {@code sqlRows}. */
+    void recordChunks(TransactionWork delivery, ChangeRecorder.KeyFilter sqlRows) throws SQLException {
+        recorder.addChunks(delivery.schema(), delivery.chunks(), sqlRows);
     }
 
     /** Follows {@link #executeWork}, whose transaction will be commit {@code commitCount}. */

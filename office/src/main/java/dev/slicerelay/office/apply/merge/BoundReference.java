@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param childFields the referencing fields, in the order of {@code parentTree}
  * @param parentFields the referenced fields, in the order of {@code childTree}
+ * @param declaredPositions the position in {@code parentTree} of each referenced column
  * @param parentTree null if only SQL can check the key
  * @param childTree null if no index finds all children of a row
  */
@@ -18,6 +19,7 @@ record BoundReference(
         KeyReference reference,
         List<Integer> childFields,
         List<Integer> parentFields,
+        List<Integer> declaredPositions,
         @Nullable TreeLayout parentTree,
         @Nullable TreeLayout childTree) {
 
@@ -28,9 +30,10 @@ record BoundReference(
         List<Integer> parentFields = parent.findFields(reference.parentColumns());
         TreeLayout parentTree = reference.hasMixedTypes() ? null : parent.findUniqueTree(parentFields);
         if (parentTree == null || hasAmbiguousCollation(parent, parentTree)) {
-            return new BoundReference(reference, childFields, parentFields, null, null);
+            return new BoundReference(reference, childFields, parentFields, List.of(), null, null);
         }
         List<Integer> orderedChildFields = mapFields(parentTree, parentFields, childFields);
+        List<Integer> declaredPositions = parentTree.findPositions(parentFields);
         for (TreeLayout childTree : child.listTrees()) {
             boolean findsAllChildren = childTree.startsWithFields(childFields);
             for (int pair = 0; findsAllChildren && pair < childFields.size(); pair++) {
@@ -47,11 +50,12 @@ record BoundReference(
                         reference,
                         orderedChildFields,
                         mapFields(childTree, childFields, parentFields),
+                        declaredPositions,
                         parentTree,
                         childTree);
             }
         }
-        return new BoundReference(reference, orderedChildFields, parentFields, parentTree, null);
+        return new BoundReference(reference, orderedChildFields, parentFields, declaredPositions, parentTree, null);
     }
 
     /** Returns whether the referenced columns may have the collations of another unique index than {@code tree}. */

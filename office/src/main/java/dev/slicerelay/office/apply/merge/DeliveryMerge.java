@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
@@ -27,6 +28,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** The merges of all tables that one delivery changes, the office's own included. Not thread-safe. */
 final class DeliveryMerge {
     private final Dialect dialect;
+    private final Remainder remainder;
     private final Schema schema;
     private final LayoutCatalog catalog;
     private final SortSpace space;
@@ -49,12 +52,17 @@ final class DeliveryMerge {
     private @Nullable TableMerge savedEntries;
     private long rowCount;
 
-    DeliveryMerge(Dialect dialect, Schema schema, LayoutCatalog catalog, SortSpace space) {
+    DeliveryMerge(Dialect dialect, Remainder remainder, SortSpace space) {
         this.dialect = dialect;
-        this.schema = schema;
-        this.catalog = catalog;
+        this.remainder = remainder;
         this.space = space;
-        validator = new ReferenceValidator(dialect.getSession(), catalog, schema);
+        schema = remainder.getSchema();
+        catalog = remainder.getCatalog();
+        validator = new ReferenceValidator(dialect.getSession(), remainder);
+    }
+
+    Remainder getRemainder() {
+        return remainder;
     }
 
     /** Sorts the index entries, and the rows that are not in key order. It needs no lock. */
@@ -66,22 +74,30 @@ final class DeliveryMerge {
             if (chunk.rowCount() == 0) {
                 continue;
             }
-            if (RowStub.findImage(chunk) != null) {
-                throw new MergeDeclinedException(getTableName(chunk.table()), "has a row that must be parked");
+            boolean isSqlTable = remainder.getPlan().findSqlReason(chunk.table()) != null;
+            if (isSqlTable) {
+                remainder.addSqlRows(chunk.table(), chunk.rowCount());
             }
-            rowCount += chunk.rowCount();
+            byte[] stub = RowStub.findImage(chunk);
+            if (stub != null) {
+                if (!isSqlTable) {
+                    remainder.getMergedTable(chunk.table()).addStub(stub);
+                }
+                continue;
+            }
             RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
-            if (exceptions.overlapsChunk(chunk, rows)) {
-                throw new MergeDeclinedException(
-                        getTableName(chunk.table()), "has a change that involves a parked, held or retained row");
-            }
             if (chunk.operation() != Operation.DELETE) {
                 dialect.getAmountStorage()
                         .inspectMergedRows(
                                 schema.getTable(chunk.table()),
-                                catalog.getLayout(getTableName(chunk.table())).local(),
+                                catalog.getTable(getTableName(chunk.table())),
                                 RowBatch.fromBlock(rows));
             }
+            if (isSqlTable) {
+                continue;
+            }
+            rowCount += chunk.rowCount();
+            addUndecidedRows(chunk, rows, exceptions);
             ChunkRun.ChunkSource source = chunks instanceof StoredChunks stored
                     ? target -> ChunkCodec.openChunk(schema, stored.readChunk(index), target)
                     : target -> ChunkCodec.openChunk(schema, chunk, target);
@@ -91,6 +107,23 @@ final class DeliveryMerge {
         for (ChunkConverter converter : List.copyOf(converters.values()).reversed()) {
             converter.finishRows(validator);
         }
+    }
+
+    /** Leaves the rows to SQL of which that is known before the merge. */
+    private void addUndecidedRows(Message.Chunk chunk, RowBlock rows, ExceptionOverlap exceptions)
+            throws IOException, SQLException {
+        TableRemainder table = remainder.getMergedTable(chunk.table());
+        BitSet undecided = exceptions.findOverlappingRows(chunk, rows);
+        if (!remainder.getPlan().isMerged(chunk.table(), chunk.operation())) {
+            undecided.set(0, rows.getRowCount());
+        }
+        for (int column : chunk.operation() == Operation.DELETE ? List.<Integer>of() : table.getNarrowedColumns()) {
+            for (int row : rows.getNullRows(column)) {
+                undecided.set(row);
+                getConverter(chunk.table()).getMerge().permitNulls();
+            }
+        }
+        undecided.stream().forEach(row -> table.addDeliveredKey(table.encodeKey(chunk.operation(), rows.moveTo(row))));
     }
 
     long getRowCount() {
@@ -104,14 +137,18 @@ final class DeliveryMerge {
     private ChunkConverter getConverter(int tableIndex) throws IOException, SQLException {
         ChunkConverter converter = converters.get(tableIndex);
         if (converter == null) {
-            if (schema.foreignKeys().stream()
-                    .anyMatch(key -> (key.childTable() == tableIndex || key.parentTable() == tableIndex)
-                            && key.enforced()
-                            && key.foldsCase(schema))) {
-                throw new MergeDeclinedException(getTableName(tableIndex), "is at one end of a citext foreign key");
+            for (ForeignKey key : schema.foreignKeys()) {
+                if ((key.childTable() == tableIndex || key.parentTable() == tableIndex)
+                        && key.enforced()
+                        && key.foldsCase(schema)) {
+                    throw new MergeDeclinedException(
+                            List.of(getTableName(key.childTable()), getTableName(key.parentTable())),
+                            "table " + getTableName(tableIndex) + " is at one end of a citext foreign key");
+                }
             }
             Table table = schema.getTable(tableIndex);
-            TableMerge merge = createMerge(table, catalog.getLayout(getTableName(tableIndex)));
+            TableMerge merge = createMerge(
+                    table, catalog.getLayout(getTableName(tableIndex)), remainder.getMergedTable(tableIndex));
             converter = new ChunkConverter(
                     dialect.getRowStatements().getCodec(), table, merge, catalog, rowBuffer, idleBuffers);
             validator.watchTable(merge);
@@ -120,7 +157,8 @@ final class DeliveryMerge {
         return converter;
     }
 
-    private TableMerge createMerge(Table table, TableLayout layout) throws IOException, SQLException {
+    private TableMerge createMerge(Table table, TableLayout layout, @Nullable TableRemainder tableRemainder)
+            throws IOException, SQLException {
         List<String> columns = new ArrayList<>();
         for (Column column : table.columns()) {
             columns.add(column.name());
@@ -140,6 +178,7 @@ final class DeliveryMerge {
                 layout,
                 new RowChanges(layout, keyColumns, hasFloatKey, space),
                 new LocalFields(dialect.getSession(), layout, columns, saved),
+                tableRemainder,
                 space);
     }
 
@@ -165,6 +204,7 @@ final class DeliveryMerge {
                 layout,
                 new RowChanges(layout, keyColumns, false, space),
                 new LocalFields(dialect.getSession(), layout, columns, null),
+                null,
                 space));
         return ownTables.getLast();
     }
@@ -224,16 +264,16 @@ final class DeliveryMerge {
             LocalChanges localChanges = new LocalChanges(layout, catalog, changes);
             if (localChanges.findChangedRows()) {
                 Table table = schema.getTable(converter.getKey());
-                DeliveryMerge followUp = new DeliveryMerge(dialect, schema, catalog, space);
+                DeliveryMerge followUp = new DeliveryMerge(dialect, remainder, space);
                 int entryRoot = catalog.getRootPage(
                         catalog.getLayout(SavedValues.ENTRY_TABLE).tree());
                 followUp.addSavedEntries(
                         editor.openCursor(entryRoot, KeyOrder.ROWID).findMaxRowid());
-                TableMerge merge = followUp.createMerge(table, layout.withoutDeclineReasons());
+                TableMerge merge = followUp.createMerge(table, layout.withoutDeclineReasons(), null);
                 localChanges.mergeChangedRows(editor, merge.getLocalFields(), createLocalUpdate(table, merge));
                 followUp.mergeOwnTables(editor);
             }
-            for (TreeLayout tree : layout.listTrees()) {
+            for (TreeLayout tree : layout.listAllTrees()) {
                 rootPages.add(catalog.getRootPage(tree));
             }
         }
@@ -248,7 +288,11 @@ final class DeliveryMerge {
             columns.add(column.name());
         }
         return new TableMerge(
-                layout, unusedMerge.getRows(), new LocalFields(dialect.getSession(), layout, columns, null), space);
+                layout,
+                unusedMerge.getRows(),
+                new LocalFields(dialect.getSession(), layout, columns, null),
+                null,
+                space);
     }
 
     /** Checks the foreign keys against {@code changes}, to which {@code editor} has been rebased. */

@@ -29,10 +29,11 @@ record KeyReference(
         boolean hasAction) {
 
     /** Returns each foreign key once, under the lower-case name of its child and under that of its parent. */
-    static Map<String, List<KeyReference>> groupByTable(Schema schema, List<LocalForeignKey> declaredKeys) {
+    static Map<String, List<KeyReference>> groupByTable(
+            Schema schema, List<LocalForeignKey> declaredKeys, boolean includesUnenforced) {
         Map<List<Object>, KeyReference> references = new LinkedHashMap<>();
         for (ForeignKey key : schema.foreignKeys()) {
-            if (!key.enforced()) {
+            if (!key.enforced() && !includesUnenforced) {
                 continue;
             }
             Table child = schema.getTable(key.childTable());
@@ -78,6 +79,11 @@ record KeyReference(
     KeyReference {
         child = new TableName("", Statements.foldAsciiCase(child.name()));
         parent = new TableName("", Statements.foldAsciiCase(parent.name()));
+    }
+
+    boolean involvesTable(TableName table) {
+        String name = Statements.foldAsciiCase(table.name());
+        return child.name().equals(name) || parent.name().equals(name);
     }
 
     private void addTo(Map<List<Object>, KeyReference> references) {

@@ -8,10 +8,12 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.merge.TableLayout.ComputedIndex;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
+import dev.slicerelay.office.apply.sqlite.TriggerCopies;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.sqlitefile.Collation;
 import dev.slicerelay.sqlitefile.KeyOrder;
@@ -19,26 +21,30 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The layouts of the database's tables at one schema version, each read at first use. Not thread-safe.
  *
- * <p>This is the allowlist of a merge. A table that has anything but plain columns, NOT NULL, CHECK, foreign keys and whole
- * indexes of columns under built-in collations gets a decline reason for each operation that this affects.
+ * <p>A table with a definition that a merge cannot maintain gets a decline reason for each operation that this affects.
  */
 final class LayoutCatalog {
     private static final String SELECT_INDEX_FIELDS = SqlText.loadResource("sqlite/index-fields");
     private static final int ROWID_COLUMN_ID = -1;
+    /** The value of {@code hidden} in {@code pragma_table_xinfo}. */
+    private static final int VIRTUAL_COLUMN = 2;
 
     private final SqlSession session;
     private final LocalCatalog catalog;
     private final Map<String, Integer> rootPages = new HashMap<>();
+    private final Map<String, String> indexDefinitions = new HashMap<>();
     // The keys of these maps are table names in lower case.
-    private final Map<String, List<String>> triggerDefinitions = new HashMap<>();
+    private final Map<String, Set<Operation>> triggerOperations = new HashMap<>();
     private final Map<String, TableLayout> layouts = new HashMap<>();
 
     /** A row of {@code index-fields.sql}. {@code columnId} is -1 for the rowid and -2 for an expression. */
@@ -55,14 +61,19 @@ final class LayoutCatalog {
         this.session = session;
         this.catalog = catalog;
         session.scanRows(
-                "SELECT name, rootpage, tbl_name, sql FROM sqlite_schema WHERE rootpage > 0 OR type = 'trigger' AND name NOT GLOB '_slicerelay_*'",
+                "SELECT name, rootpage, tbl_name, sql, type FROM sqlite_schema WHERE rootpage > 0 OR type = 'trigger' AND name NOT GLOB '_slicerelay_*'",
                 result -> {
                     if (result.getInt(2) > 0) {
                         rootPages.put(result.getString(1), result.getInt(2));
+                        if (result.getString(5).equals("index") && result.getString(4) != null) {
+                            indexDefinitions.put(result.getString(1), result.getString(4));
+                        }
                     } else {
-                        triggerDefinitions
-                                .computeIfAbsent(Statements.foldAsciiCase(result.getString(3)), _ -> new ArrayList<>())
-                                .add(result.getString(4));
+                        triggerOperations
+                                .computeIfAbsent(
+                                        Statements.foldAsciiCase(result.getString(3)),
+                                        _ -> EnumSet.noneOf(Operation.class))
+                                .add(TriggerCopies.findOperation(result.getString(4)));
                     }
                 });
     }
@@ -81,14 +92,10 @@ final class LayoutCatalog {
                 "SELECT 1 FROM pragma_table_info(?)", layout.getName().name())) {
             return 0;
         }
-        String rowid = new SqliteTableDefinition(layout.local().definition())
-                .findRowidName()
-                .orElseThrow(
-                        () -> new MergeDeclinedException(layout.getName(), "has columns named rowid, _rowid_ and oid"));
         return Math.max(
                 0,
-                session.queryLong(
-                        "SELECT max(" + rowid + ") FROM " + layout.getName().toSql()));
+                session.queryLong("SELECT max(" + layout.getRowidName() + ") FROM "
+                        + layout.getName().toSql()));
     }
 
     List<LocalForeignKey> getForeignKeys() {
@@ -99,21 +106,30 @@ final class LayoutCatalog {
         return new TableName("", table.getDisplayName());
     }
 
+    Set<Operation> getTriggerOperations(TableName name) {
+        return triggerOperations.getOrDefault(Statements.foldAsciiCase(name.name()), Set.of());
+    }
+
+    LocalTable getTable(TableName name) {
+        LocalTable table = catalog.findTable(name);
+        if (table == null) {
+            throw new MergeDeclinedException("table " + name + " does not exist");
+        }
+        return table;
+    }
+
     TableLayout getLayout(TableName name) throws SQLException {
         String key = Statements.foldAsciiCase(name.name());
         TableLayout layout = layouts.get(key);
         if (layout == null) {
-            LocalTable table = catalog.findTable(name);
-            if (table == null) {
-                throw new MergeDeclinedException(name, "does not exist");
-            }
-            layout = readLayout(table, findDeclineReasons(table, triggerDefinitions.getOrDefault(key, List.of())));
+            LocalTable table = getTable(name);
+            layout = readLayout(table, findDeclineReasons(table));
             layouts.put(key, layout);
         }
         return layout;
     }
 
-    private static Map<Operation, String> findDeclineReasons(LocalTable table, List<String> triggers) {
+    private static Map<Operation, String> findDeclineReasons(LocalTable table) {
         Map<Operation, String> reasons = new EnumMap<>(Operation.class);
         if (SqliteTableDefinition.findFirstKeyword(table.definition(), List.of("AUTOINCREMENT")) != null) {
             addReason(reasons, "is declared with AUTOINCREMENT", Operation.INSERT);
@@ -123,14 +139,6 @@ final class LayoutCatalog {
                     && SqliteTableDefinition.findFirstKeyword(table.definition(), List.of("STRICT")) != null) {
                 addReason(reasons, "is STRICT and has a column of type ANY", Operation.values());
             }
-            if (column.generated()) {
-                addReason(reasons, "has the generated column " + column.name(), Operation.values());
-            }
-        }
-        for (String trigger : triggers) {
-            String event = requireNonNull(
-                    SqliteTableDefinition.findFirstKeyword(trigger, List.of("INSERT", "UPDATE", "DELETE")));
-            addReason(reasons, "has a trigger on " + event, Operation.valueOf(event));
         }
         return reasons;
     }
@@ -145,7 +153,8 @@ final class LayoutCatalog {
         List<List<IndexField>> indexes = readIndexes(table);
         List<IndexField> primary =
                 !indexes.isEmpty() && indexes.getFirst().getFirst().isPrimary() ? indexes.getFirst() : null;
-        List<LocalColumn> fields = table.columns();
+        List<LocalColumn> storedColumns = listStoredColumns(table);
+        List<LocalColumn> fields = storedColumns;
         TreeLayout tree = TreeLayout.forRowidTable(table.name().name());
         int rowidField = -1;
         if (primary == null) {
@@ -161,25 +170,39 @@ final class LayoutCatalog {
             int keyFieldCount =
                     (int) primary.stream().filter(IndexField::isUnique).count();
             tree = createTree(table.name().name(), primary.subList(0, keyFieldCount), table, fields, rowidField);
-            if (tree == null || fields.size() != table.columns().size()) {
+            if (tree == null || fields.size() != storedColumns.size()) {
                 throw new MergeDeclinedException(
                         table.name(), "has a custom collation or a repeated column in its key");
             }
         }
         List<TreeLayout> trees = new ArrayList<>();
+        List<ComputedIndex> computedIndexes = new ArrayList<>();
         for (List<IndexField> index : indexes) {
             String name = index.getFirst().indexName();
             TreeLayout indexTree = createTree(name, index, table, fields, rowidField);
+            String definition = indexDefinitions.get(name);
             if (indexTree == null) {
-                addReason(
-                        reasons,
-                        "has the index " + name + " with a condition, expression or custom collation",
-                        Operation.values());
-            } else {
+                addReason(reasons, "has the index " + name + " with a custom collation", Operation.values());
+            } else if (!index.getFirst().isPartial() && !indexTree.fields().contains(TableLayout.COMPUTED)) {
                 trees.add(indexTree);
+            } else if (definition == null) {
+                addReason(reasons, "has a UNIQUE constraint on a generated column", Operation.values());
+            } else {
+                computedIndexes.add(new ComputedIndex(indexTree, definition));
             }
         }
-        return new TableLayout(table, fields, rowidField, tree, trees, reasons);
+        return new TableLayout(
+                table, fields, rowidField, tree, trees, computedIndexes, getTriggerOperations(table.name()), reasons);
+    }
+
+    private List<LocalColumn> listStoredColumns(LocalTable table) throws SQLException {
+        if (table.columns().stream().noneMatch(LocalColumn::generated)) {
+            return table.columns();
+        }
+        return session.queryList(
+                "SELECT name FROM pragma_table_xinfo(?) WHERE hidden <> " + VIRTUAL_COLUMN + " ORDER BY cid",
+                result -> table.getColumn(result.getString(1)),
+                table.name().name());
     }
 
     /** Returns the fields of each index, starting with the primary one. */
@@ -219,12 +242,13 @@ final class LayoutCatalog {
         boolean[] isDescending = new boolean[index.size()];
         int uniqueFieldCount = 0;
         for (IndexField entry : index) {
-            if (entry.isPartial() || entry.columnId() < ROWID_COLUMN_ID || entry.collation() == null) {
+            if (entry.collation() == null) {
                 return null;
             }
+            LocalColumn column = entry.columnId() < 0 ? null : table.columns().get(entry.columnId());
             int field = entry.columnId() == ROWID_COLUMN_ID
                     ? rowidField
-                    : recordFields.indexOf(table.columns().get(entry.columnId()));
+                    : column == null || column.generated() ? TableLayout.COMPUTED : recordFields.indexOf(column);
             isDescending[fields.size()] = entry.isDescending();
             fields.add(field == rowidField ? TableLayout.ROWID : field);
             collations.add(entry.collation());

@@ -33,7 +33,8 @@ final class LocalChanges {
     boolean findChangedRows() throws IOException {
         // A value that was overwritten on an overflow page shows only in its indexes.
         TreeCursor rows = changes.openNextCursor(rootPage, layout.tree().order());
-        for (TreeLayout index : layout.indexes()) {
+        List<TreeLayout> trees = layout.listAllTrees();
+        for (TreeLayout index : trees.subList(1, trees.size())) {
             changes.compareTree(catalog.getRootPage(index), index.order(), (_, removed, added) -> {
                 RecordReader entry = added != null ? added : requireRow(removed);
                 RecordReader key = Fields.selectFields(

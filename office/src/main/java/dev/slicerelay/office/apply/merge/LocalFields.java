@@ -23,6 +23,9 @@ final class LocalFields {
     private final @Nullable RecordReader[] insertedValues;
 
     private final int[] localFields;
+    /** The local fields that are not generated. {@link RowEvaluator} computes the others after the merge. */
+    private final int[] savedFields;
+
     private final @Nullable SavedValues savedValues;
     private final RecordWriter writer = new RecordWriter();
     /** A row with all defaults, or null if one of them is not constant. */
@@ -41,11 +44,18 @@ final class LocalFields {
             supplied.set(layout.findRecordField(name));
         }
         List<Integer> fields = new ArrayList<>();
+        List<Integer> savedFields = new ArrayList<>();
         boolean hasConstantDefaults = true;
         for (int field = supplied.nextClearBit(0);
                 field < insertedValues.length;
                 field = supplied.nextClearBit(field + 1)) {
             LocalColumn column = layout.fields().get(field);
+            if (column.generated()) {
+                insertedValues[field] = Fields.createRecord(Collections.singletonList(null));
+                fields.add(field);
+                continue;
+            }
+            savedFields.add(field);
             RecordReader value = defaults.findInsertedValue(column);
             if (value == null || (column.notNull() && value.isNull(0))) {
                 insertDeclineReason = "has the local column " + column.name() + " without a constant default";
@@ -56,6 +66,7 @@ final class LocalFields {
             hasConstantDefaults &= column.constantDefault() != null;
         }
         localFields = Fields.toArray(fields);
+        this.savedFields = Fields.toArray(savedFields);
         defaultRow = savedValues != null && hasConstantDefaults ? createDefaultRow() : null;
     }
 
@@ -121,7 +132,7 @@ final class LocalFields {
         if (savedValues == null) {
             return;
         }
-        for (int field : localFields) {
+        for (int field : savedFields) {
             if (defaultRow == null || !Fields.isIdentical(row, defaultRow, field)) {
                 savedValues.saveValue(rowid, row, field);
             }
@@ -130,7 +141,7 @@ final class LocalFields {
 
     /** Replaces the values that {@link #saveValues} has saved for {@code previousRow} by those of {@code row}, which queries see. */
     void replaceSavedValues(long rowid, RecordReader previousRow, RecordReader row) throws IOException {
-        for (int field : localFields) {
+        for (int field : savedFields) {
             if (savedValues != null && !Fields.isIdentical(previousRow, row, field)) {
                 savedValues.deleteValue(rowid, row, field);
                 savedValues.saveValue(rowid, row, field);

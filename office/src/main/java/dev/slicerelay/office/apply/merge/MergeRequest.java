@@ -30,4 +30,5 @@ public record MergeRequest(
         LongFunction<@Nullable LocalCatalog> cachedCatalogs,
         SqlAction pollWrites,
         @Nullable SqlAction createSchema,
-        List<LoggedChange> loggedChanges) {}
+        List<LoggedChange> loggedChanges,
+        RemainderWriter remainderWriter) {}

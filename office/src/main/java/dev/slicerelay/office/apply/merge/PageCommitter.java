@@ -79,9 +79,8 @@ final class PageCommitter {
             throw new MergeDeclinedException(unsupportedReason);
         }
         for (int conflictCount = 0; ; conflictCount++) {
-            try (SortSpace space =
-                    new SortSpace(Objects.requireNonNull(access.getPath().getParent()), SORT_MEMORY_BYTES)) {
-                PageEdit<T> edit = runUncommitted(() -> preparation.prepareEdit(space));
+            try (SortSpace space = new SortSpace(access.getDirectory(), SORT_MEMORY_BYTES);
+                    PageEdit<T> edit = runUncommitted(() -> preparation.prepareEdit(space))) {
                 T result = conflictCount < MAX_CONFLICT_COUNT ? tryCommitShadowed(access, edit, pollWrites) : null;
                 if (result == null && !mayHoldLock) {
                     throw new MergeDeclinedException("its pages would have to be written under the write lock");
@@ -128,7 +127,7 @@ final class PageCommitter {
                     throw new ConflictException("after another program's commit, " + e.getMessage());
                 }
             });
-            return result;
+            return edit.completePages(editor, result);
         } catch (IOException | SQLException | RuntimeException e) {
             transaction.requireValid();
             throw e;
@@ -143,7 +142,7 @@ final class PageCommitter {
                 pollWrites.run();
                 return new InPlaceEditor(transaction);
             });
-            T result = runUncommitted(() -> edit.writePages(editor));
+            T result = runUncommitted(() -> edit.completePages(editor, edit.writePages(editor)));
             closer.runCommit(editor::commitChanges);
             return result;
         }

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.merge;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.ShadowEditor;
+import java.io.Closeable;
 import java.io.IOException;
 import java.sql.SQLException;
 
@@ -11,7 +12,7 @@ import java.sql.SQLException;
  *
  * @param <T> the result of the edit
  */
-interface PageEdit<T> {
+interface PageEdit<T> extends Closeable {
     /** Returns about how many rows the edit changes. */
     long getRowCount();
 
@@ -20,4 +21,13 @@ interface PageEdit<T> {
 
     /** Accounts for the commits of other connections, which queries now see, and calls {@link ShadowEditor#rebaseChanges}. */
     void rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException;
+
+    /** Runs under the write lock, directly before the commit. It may replace the {@code result} of {@link #writePages}. */
+    default T completePages(DatabaseEditor editor, T result) throws IOException, SQLException {
+        return result;
+    }
+
+    /** Follows the commit or the failure. */
+    @Override
+    default void close() throws IOException {}
 }

@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.merge;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -7,23 +10,29 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sqlite.PageAccess;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.ConflictException;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.OverlayEdit;
 import dev.slicerelay.sqlitefile.ShadowEditor;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies a delivery to a SQLite database by merging its sorted rows into the pages of the b-trees (docs/internals/page-merge.md). The result
  * equals that of SQL. On any doubt the merge commits nothing and is declined. Not thread-safe.
  */
 public final class PageMerger {
+    private static final Logger LOG = LoggerFactory.getLogger(PageMerger.class);
     private static final String CONCURRENT_CHANGE_REASON = "another program has changed the database's schema or state";
 
     private final Dialect dialect;
@@ -49,12 +58,32 @@ public final class PageMerger {
 
     /** No transaction may be open, and none is open afterwards. */
     public MergeOutcome mergeDelivery(MergeRequest request) throws SQLException {
-        try {
-            return committer.commitEdit(
-                    space -> prepareEdit(version -> prepareMerge(request, version, space)), request.pollWrites());
-        } catch (MergeDeclinedException e) {
-            return new MergeOutcome.Declined(String.valueOf(e.getMessage()));
+        Map<Integer, String> declinedTables = new HashMap<>();
+        while (true) {
+            try {
+                return committer.commitEdit(
+                        space -> prepareEdit(version -> prepareMerge(request, declinedTables, version, space)),
+                        request.pollWrites());
+            } catch (MergeDeclinedException e) {
+                if (!addDeclinedTables(request.schema(), e, declinedTables)) {
+                    return new MergeOutcome.Declined(String.valueOf(e.getMessage()));
+                }
+            }
         }
+    }
+
+    /** Returns whether {@code decline} names a replicated table that was not among {@code declinedTables}. */
+    private static boolean addDeclinedTables(
+            Schema schema, MergeDeclinedException decline, Map<Integer, String> declinedTables) {
+        int initialCount = declinedTables.size();
+        for (int table = 0; table < schema.tables().size(); table++) {
+            String name = Statements.foldAsciiCase(schema.getTable(table).getDisplayName());
+            if (decline.getTables().stream()
+                    .anyMatch(other -> Statements.foldAsciiCase(other.name()).equals(name))) {
+                declinedTables.putIfAbsent(table, String.valueOf(decline.getMessage()));
+            }
+        }
+        return declinedTables.size() > initialCount;
     }
 
     /**
@@ -90,16 +119,19 @@ public final class PageMerger {
         }
     }
 
-    private PreparedMerge prepareMerge(MergeRequest request, long catalogVersion, SortSpace space)
+    private PreparedMerge prepareMerge(
+            MergeRequest request, Map<Integer, String> declinedTables, long catalogVersion, SortSpace space)
             throws IOException, SQLException {
-
+        request.remainderWriter().discardChanges();
         SchemaCreation creation =
                 request.createSchema() == null ? null : planCreation(request.schema(), request.createSchema());
         LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);
         LayoutCatalog catalog = creation == null
                 ? new LayoutCatalog(dialect.getSession(), cached != null ? cached : dialect.readCatalog())
                 : creation.getCatalog();
-        DeliveryMerge delivery = new DeliveryMerge(dialect, request.schema(), catalog, space);
+        MergePlan plan = new MergePlan(dialect, request.schema(), catalog, request.chunks(), declinedTables);
+        DeliveryMerge delivery =
+                new DeliveryMerge(dialect, new Remainder(request.schema(), catalog, plan, space), space);
         try (ExceptionOverlap exceptions = new ExceptionOverlap(request.schema(), request.pending())) {
             delivery.prepareChunks(request.chunks(), exceptions);
         }
@@ -125,6 +157,10 @@ public final class PageMerger {
         private final @Nullable SchemaCreation creation;
         private final DeliveryMerge delivery;
         private final SortSpace space;
+        private long mergedRowCountDelta;
+        private @Nullable OverlayEdit overlay;
+        /** The number of violations that {@link #overlay} accounts for. */
+        private long overlayViolationCount;
 
         PreparedMerge(
                 MergeRequest request,
@@ -157,8 +193,8 @@ public final class PageMerger {
                 delivery.putSingletonRow(
                         "_slicerelay_schema", Map.of("definition", SchemaCodec.encodeSchema(request.schema())));
             }
-            long rowCountDelta = delivery.mergeReplicatedTables(editor);
-            StateTables.StoredState state = request.nextState().apply(rowCountDelta);
+            mergedRowCountDelta = delivery.mergeReplicatedTables(editor);
+            StateTables.StoredState state = request.nextState().apply(mergedRowCountDelta);
             delivery.putSingletonRow(
                     "_slicerelay_state",
                     Map.of(
@@ -168,7 +204,45 @@ public final class PageMerger {
                             "row_count", state.rowCount(),
                             "commit_count", state.commitCount()));
             delivery.mergeOwnTables(editor);
-            return new MergeOutcome.Merged(state, rowCountDelta);
+            return delivery.getRemainder().isEmpty()
+                    ? new MergeOutcome.Merged(state, mergedRowCountDelta, null)
+                    : applyRemainder(editor);
+        }
+
+        private MergeOutcome.Merged applyRemainder(DatabaseEditor editor) throws IOException {
+            close();
+            Remainder remainder = delivery.getRemainder();
+            overlay = editor.openOverlay(space.getDirectory());
+            overlayViolationCount = remainder.getViolationCount();
+            long rowCountDelta = RemainderTransaction.applyRemainder(
+                    remainder, request, mergedRowCountDelta, overlay, requireNonNull(PageAccess.findAccess(dialect)));
+            return new MergeOutcome.Merged(
+                    request.nextState().apply(rowCountDelta), rowCountDelta, remainder.findLargestSqlTable());
+        }
+
+        /** The remainder runs again if other connections have changed what it has read. */
+        @Override
+        public MergeOutcome.Merged completePages(DatabaseEditor editor, MergeOutcome.Merged result) throws IOException {
+            Remainder remainder = delivery.getRemainder();
+            if (remainder.isEmpty()
+                    || (overlay != null
+                            && overlayViolationCount == remainder.getViolationCount()
+                            && editor.tryAdoptOverlay(overlay))) {
+                return result;
+            }
+            LOG.debug("Running the SQL of a page merge under the write lock, after another program's commit");
+            MergeOutcome.Merged repeated = applyRemainder(editor);
+            if (!editor.tryAdoptOverlay(requireNonNull(overlay))) {
+                throw new IllegalStateException("an overlay has become invalid under the write lock");
+            }
+            return repeated;
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (overlay != null) {
+                overlay.close();
+            }
         }
 
         @Override

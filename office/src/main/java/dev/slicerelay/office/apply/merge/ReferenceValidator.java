@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
-import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -33,7 +32,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves, on the merged but uncommitted pages, that a delivery leaves no row without its parent. Each referencing value that
+ * Finds, on the merged but uncommitted pages, each value that a delivery leaves with a child and no parent, and adds it to the {@link
+ * Remainder}. Each referencing value that
  * the delivery adds must have a parent, and each referenced value that it removes must have no child. Both come sorted from
  * {@link EntryChanges}, so a check is one ascending pass over the changed keys. Rows that were orphans before do not matter.
  *
@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReferenceValidator {
     private final SqlSession session;
+    private final Remainder remainder;
     private final LayoutCatalog catalog;
     private final Map<String, List<KeyReference>> references;
     private final Map<String, TableMerge> merges = new HashMap<>();
@@ -59,10 +60,11 @@ final class ReferenceValidator {
 
     private record OpenProof(Check check, TreeLayout tree, ValueProof proof) {}
 
-    ReferenceValidator(SqlSession session, LayoutCatalog catalog, Schema schema) {
+    ReferenceValidator(SqlSession session, Remainder remainder) {
         this.session = session;
-        this.catalog = catalog;
-        references = KeyReference.groupByTable(schema, catalog.getForeignKeys());
+        this.remainder = remainder;
+        catalog = remainder.getCatalog();
+        references = KeyReference.groupByTable(remainder.getSchema(), catalog.getForeignKeys(), false);
     }
 
     /** Adds the checks of the foreign keys from and to a table, before its first row. */
@@ -210,10 +212,10 @@ final class ReferenceValidator {
         TreeProbe parents = new TreeProbe(editor, catalog, requireParentTree(check));
         do {
             if (!values.isContainedIn(parents)) {
-                throw new MergeDeclinedException(
-                        check.key().reference().child(),
-                        "would have a row without its parent in table "
-                                + check.key().reference().parent());
+                addViolation(
+                        check.key(),
+                        values.reorderFields(
+                                check.key().childFields(), check.key().childFields()));
             }
         } while (values.advanceValue());
     }
@@ -242,7 +244,9 @@ final class ReferenceValidator {
                         && !parents.containsPrefix(
                                 values.reorderFields(keys.get(child).parentFields(), uniqueFields),
                                 uniqueFields.size())) {
-                    throw createChildFailure(keys.get(child).reference());
+                    addViolation(
+                            keys.get(child),
+                            values.reorderFields(keys.get(child).parentFields(), uniqueFields));
                 }
             }
         } while (childCount > 0 && values.advanceValue());
@@ -253,7 +257,7 @@ final class ReferenceValidator {
         TableMerge parent = requireNonNull(merges.get(reference.parent().name()));
         if (reference.hasAction() && !referencedFields.equals(parent.getRows().getKeyFields())) {
             throw new MergeDeclinedException(
-                    reference.child(), "has a foreign key with an action to table " + reference.parent());
+                    reference, "has a foreign key with an action to table " + reference.parent());
         }
     }
 
@@ -311,7 +315,7 @@ final class ReferenceValidator {
                     FieldEncoder.appendObject(writer, result.getObject(column), SqliteAffinity.BLOB);
                 }
                 if (!parents.containsPrefix(Fields.finishRecord(writer, reader), fields.size())) {
-                    throw createChildFailure(reference);
+                    addViolation(check.key(), reader);
                 }
             }
         }
@@ -326,14 +330,14 @@ final class ReferenceValidator {
     private static TreeLayout requireParentTree(Check check) {
         if (check.key().parentTree() == null) {
             throw new MergeDeclinedException(
-                    check.key().reference().child(),
+                    check.key().reference(),
                     "has a foreign key to table " + check.key().reference().parent() + " that only SQL can check");
         }
         return check.key().parentTree();
     }
 
-    private static MergeDeclinedException createChildFailure(KeyReference reference) {
-        return new MergeDeclinedException(
-                reference.child(), "references a row that would leave table " + reference.parent());
+    /** {@code value} is in the order of the parent's b-tree. */
+    private void addViolation(BoundReference key, RecordReader value) throws IOException {
+        remainder.addViolation(key.reference(), Fields.selectFields(0, value, key.declaredPositions()));
     }
 }

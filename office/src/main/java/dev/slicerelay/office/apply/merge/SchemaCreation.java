@@ -46,7 +46,7 @@ final class SchemaCreation {
         catalog = new LayoutCatalog(session, dialect.readCatalog());
         for (Table table : schema.tables()) {
             for (TreeLayout tree :
-                    catalog.getLayout(dialect.getTableName(table)).listTrees()) {
+                    catalog.getLayout(dialect.getTableName(table)).listAllTrees()) {
                 trees.put(tree.name(), tree);
             }
         }

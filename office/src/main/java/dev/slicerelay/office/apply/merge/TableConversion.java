@@ -85,7 +85,10 @@ final class TableConversion implements PageEdit<Long> {
             throw new MergeDeclinedException(
                     name, newLayout.declineReasons().values().iterator().next());
         }
-        newLayout.listTrees().forEach(tree -> newTrees.put(tree.name(), tree));
+        if (newLayout.listWritableColumns().size() < newLayout.local().columns().size()) {
+            throw new MergeDeclinedException(name, "has a generated column");
+        }
+        newLayout.listAllTrees().forEach(tree -> newTrees.put(tree.name(), tree));
         List<String> columns =
                 newLayout.fields().stream().map(LocalColumn::name).toList();
         sourceFields = Fields.toArray(oldLayout.findFields(columns));
@@ -94,6 +97,7 @@ final class TableConversion implements PageEdit<Long> {
                 newLayout,
                 new RowChanges(newLayout, SqlText.getColumnNames(table, table.keyColumns()), false, space),
                 new LocalFields(session, newLayout, columns, null),
+                null,
                 space);
     }
 
@@ -122,7 +126,7 @@ final class TableConversion implements PageEdit<Long> {
         if (dialect.readCatalogVersion() != catalogVersion) {
             throw new ConflictException("another program has changed the database's schema");
         }
-        for (TreeLayout tree : oldLayout.listTrees()) {
+        for (TreeLayout tree : oldLayout.listAllTrees()) {
             if (!newTrees.containsKey(tree.name())) {
                 throw new MergeDeclinedException(oldLayout.getName(), "would lose " + tree.name());
             }

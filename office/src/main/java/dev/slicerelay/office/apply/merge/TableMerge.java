@@ -7,7 +7,6 @@ import dev.slicerelay.sqlitefile.ChangeListener;
 import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.Collation;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
-import dev.slicerelay.sqlitefile.DuplicateKeyException;
 import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
@@ -43,7 +42,8 @@ final class TableMerge implements ChangeListener {
     private final RowChanges rows;
     private final LocalFields localFields;
     private final boolean hasRowid;
-    private final int[] notNullFields;
+    private final @Nullable TableRemainder remainder;
+    private final @Nullable RowEvaluator evaluator;
     private final RecordWriter entryBuffer = new RecordWriter();
     private final RecordReader newRow = new RecordReader();
     /** The changes of each index that is merged after the table. */
@@ -54,7 +54,7 @@ final class TableMerge implements ChangeListener {
     private EntryChanges[] preparedProjections = {};
     private EntryChanges[] unpreparedProjections = {};
     private @Nullable ArrivingRows arrivingRows;
-    private @Nullable RowConstraints constraints;
+    private int[] notNullFields;
     private boolean isInsertPrepared;
     private boolean hasAnnouncedDelete;
     private long announcedRowCount;
@@ -63,7 +63,15 @@ final class TableMerge implements ChangeListener {
     private long updateCount;
     private long deleteCount;
 
-    TableMerge(TableLayout layout, RowChanges rows, LocalFields localFields, SortSpace space) {
+    /** Without a {@code remainder}, a refused row declines the merge, and no trigger fires. */
+    TableMerge(
+            TableLayout layout,
+            RowChanges rows,
+            LocalFields localFields,
+            @Nullable TableRemainder remainder,
+            SortSpace space) {
+        this.remainder = remainder;
+        evaluator = RowEvaluator.createEvaluator(layout, space);
         this.layout = layout;
         this.rows = rows;
         this.localFields = localFields;
@@ -230,6 +238,11 @@ final class TableMerge implements ChangeListener {
         }
     }
 
+    /** Declares that the remainder has each row with NULL in a field that refuses it. */
+    void permitNulls() {
+        notNullFields = new int[0];
+    }
+
     /** Returns the projections to which the caller must add each row that it adds to {@link #getKeySorter}. */
     EntryChanges[] getPreparedProjections() {
         return preparedProjections;
@@ -264,39 +277,53 @@ final class TableMerge implements ChangeListener {
         if (arrivingRows != null) {
             arrivingRows.mergeKeys(editor, catalog, preparedProjections);
         }
-        try (RowConstraints opened = RowConstraints.openConstraints(layout)) {
-            constraints = opened;
-            isInsertPrepared = !localFields.readSavedKeys() && unpreparedProjections.length == 0 && opened == null;
-            editor.mergeChanges(
-                    catalog.getRootPage(layout.tree()),
-                    layout.tree().order(),
-                    rows.getSorter().openCursor(),
-                    0,
-                    this);
-        }
+        isInsertPrepared = !localFields.readSavedKeys()
+                && unpreparedProjections.length == 0
+                && evaluator == null
+                && !layout.triggerOperations().contains(Operation.INSERT);
+        int rootPage = catalog.getRootPage(layout.tree());
+        editor.mergeChanges(rootPage, layout.tree().order(), rows.getSorter().openCursor(), 0, this);
         rows.getSorter().discardChanges();
         // An update of a missing row has become an insert, and an insert of a stored row an update.
         requireOperation(Operation.INSERT, insertCount);
         requireOperation(Operation.UPDATE, updateCount);
         requireOperation(Operation.DELETE, deleteCount);
-        for (Map.Entry<TreeLayout, EntryChanges> changes : indexChanges.entrySet()) {
-            TreeLayout index = changes.getKey();
-            ChangeSorter entries = changes.getValue().getSorter();
-            try {
-                if (!entries.isEmpty()) {
-                    editor.mergeChanges(
-                            catalog.getRootPage(index),
-                            index.order(),
-                            entries.openCursor(),
-                            index.uniqueFieldCount(),
-                            null);
-                }
-            } catch (DuplicateKeyException _) {
-                throw new MergeDeclinedException(
-                        layout.getName(), "would have a duplicate in the unique index " + index.name());
+        for (Map.Entry<TreeLayout, EntryChanges> index : indexChanges.entrySet()) {
+            mergeIndex(editor, catalog, index.getKey(), index.getValue().getSorter());
+        }
+        if (evaluator != null) {
+            // An observer has seen the table's leaves, which get the generated values in a second merge.
+            editor.clearObservers();
+            for (Map.Entry<TreeLayout, ChangeSorter> index : evaluator
+                    .evaluateRows(editor, rootPage, (_, key) -> refuseRow(key, "refuses a row"))
+                    .entrySet()) {
+                mergeIndex(editor, catalog, index.getKey(), index.getValue());
             }
         }
         return insertCount - deleteCount;
+    }
+
+    private void mergeIndex(DatabaseEditor editor, LayoutCatalog catalog, TreeLayout index, ChangeSorter entries)
+            throws IOException {
+        if (entries.isEmpty()) {
+            return;
+        }
+        editor.mergeEntries(
+                catalog.getRootPage(index),
+                index.order(),
+                entries.openCursor(),
+                index.uniqueFieldCount(),
+                (_, entry) -> refuseRow(
+                        Fields.selectFields(
+                                0, entry, index.findPositions(layout.tree().getUniqueFields())),
+                        "would have a duplicate in the unique index " + index.name()));
+    }
+
+    private void refuseRow(RecordReader treeKey, String predicate) throws IOException {
+        if (remainder == null) {
+            throw new MergeDeclinedException(layout.getName(), predicate);
+        }
+        remainder.addRefusedKey(treeKey);
     }
 
     private void requireOperation(Operation operation, long rowCount) {
@@ -329,6 +356,12 @@ final class TableMerge implements ChangeListener {
         }
         deleteCount++;
         localFields.saveValues(rowid, oldRow);
+        if (evaluator != null) {
+            evaluator.addOldRow(rowid, oldRow);
+        }
+        if (remainder != null) {
+            remainder.recordChange(Operation.DELETE, rowid, oldRow);
+        }
         for (EntryChanges projection : allProjections) {
             projection.removeEntry(rowid, oldRow);
         }
@@ -341,17 +374,16 @@ final class TableMerge implements ChangeListener {
         if (restored != null) {
             Fields.finishRecord(restored, newRow);
         }
-        checkNewRow(rowid);
+        if (evaluator != null) {
+            evaluator.addNewRow(rowid, newRow);
+        }
+        if (remainder != null) {
+            remainder.recordChange(Operation.INSERT, rowid, newRow);
+        }
         for (EntryChanges projection : unpreparedProjections) {
             projection.addEntry(rowid, newRow);
         }
         return restored;
-    }
-
-    private void checkNewRow(long rowid) {
-        if (constraints != null) {
-            constraints.checkRow(rowid, newRow);
-        }
     }
 
     private @Nullable RecordWriter updateRow(long rowid, RecordReader oldRow, ChangeCursor change) throws IOException {
@@ -360,7 +392,13 @@ final class TableMerge implements ChangeListener {
         if (combined != null) {
             Fields.finishRecord(combined, newRow);
         }
-        checkNewRow(rowid);
+        if (evaluator != null) {
+            evaluator.addOldRow(rowid, oldRow);
+            evaluator.addNewRow(rowid, newRow);
+        }
+        if (remainder != null) {
+            remainder.recordUpdate(rowid, oldRow, newRow);
+        }
         for (EntryChanges projection : allProjections) {
             projection.replaceEntry(rowid, oldRow, newRow);
         }

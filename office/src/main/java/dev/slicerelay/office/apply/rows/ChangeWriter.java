@@ -238,6 +238,10 @@ public final class ChangeWriter {
             }
         } else {
             for (Write write : groupWrites(table, changes)) {
+                // A probe would insert a row without its saved local values.
+                if (write.operation() == Operation.INSERT && hasSavedValues(table, write.changes())) {
+                    continue;
+                }
                 statements.probeRefusals(
                         table,
                         write.operation(),

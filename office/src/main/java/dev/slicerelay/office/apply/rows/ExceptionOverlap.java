@@ -11,7 +11,9 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Finds, without writing, the delivered rows that only a {@link ChangeApplier} can apply because they involve an exception. */
 public final class ExceptionOverlap implements AutoCloseable {
@@ -25,8 +27,9 @@ public final class ExceptionOverlap implements AutoCloseable {
         references = pending.listTables().isEmpty() ? List.of() : Reference.listReferences(schema);
     }
 
-    /** Returns whether one of {@code rows} has an exception, blocks one, or references a row whose insert or update is one. */
-    public boolean overlapsChunk(Message.Chunk chunk, RowBlock rows) throws SQLException {
+    /** Returns those of {@code rows} that have an exception, block one, or reference a row whose insert or update is one. */
+    public BitSet findOverlappingRows(Message.Chunk chunk, RowBlock rows) throws SQLException {
+        BitSet found = findHeldRows(chunk, () -> rows);
         boolean isDelete = chunk.operation() == Operation.DELETE;
         boolean checksLabels = pending.mayHaveChanges(chunk.table());
         for (Reference reference : references) {
@@ -41,13 +44,8 @@ public final class ExceptionOverlap implements AutoCloseable {
                                     && !schema.getTable(chunk.table())
                                             .keyColumns()
                                             .containsAll(key.parentColumns())))) {
-                return true;
-            }
-            if (!isDelete
-                    && key.childTable() == chunk.table()
-                    && pending.mayHaveUpserts(key.parentTable())
-                    && hasPendingParent(reference, rows)) {
-                return true;
+                found.set(0, rows.getRowCount());
+                return found;
             }
         }
         Table table = schema.getTable(chunk.table());
@@ -55,20 +53,40 @@ public final class ExceptionOverlap implements AutoCloseable {
             Row row = rows.moveTo(index);
             byte[] key = isDelete ? RowWriter.encodeRow(row) : RowWriter.encodeKey(table, row);
             if (pending.involvesRow(Labels.formatLabel(table, key))) {
-                return true;
+                found.set(index);
             }
         }
-        return false;
+        return found;
     }
 
-    private boolean hasPendingParent(Reference reference, RowBlock rows) throws SQLException {
+    /** Returns false if {@link #findHeldRows} finds none in any chunk. */
+    public boolean mayHoldRows() {
+        return references.stream()
+                .anyMatch(reference ->
+                        pending.mayHaveUpserts(reference.getForeignKey().parentTable()));
+    }
+
+    /** Returns the rows of {@code chunk} that reference a row whose insert or update is an exception. It opens them only if needed. */
+    public BitSet findHeldRows(Message.Chunk chunk, Supplier<RowBlock> rows) throws SQLException {
+        BitSet found = new BitSet();
+        for (Reference reference : references) {
+            ForeignKey key = reference.getForeignKey();
+            if (chunk.operation() != Operation.DELETE
+                    && key.childTable() == chunk.table()
+                    && pending.mayHaveUpserts(key.parentTable())) {
+                findPendingParents(reference, rows.get(), found);
+            }
+        }
+        return found;
+    }
+
+    private void findPendingParents(Reference reference, RowBlock rows, BitSet found) throws SQLException {
         for (int index = 0; index < rows.getRowCount(); index++) {
             byte[] value = reference.encodeChild(rows.moveTo(index));
             if (value != null && pending.findInactiveProvider(value) != null) {
-                return true;
+                found.set(index);
             }
         }
-        return false;
     }
 
     /** Ends the transaction in which the pending changes were read. */

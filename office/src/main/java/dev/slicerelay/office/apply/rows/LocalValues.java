@@ -22,8 +22,10 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,15 @@ public final class LocalValues {
 
     /** The entries with equal {@code table_name} and {@code key_columns}. */
     private record Group(String tableName, String keyColumns) {
+        /** The result has -1 for a column that {@code table} lacks. */
+        List<Integer> findKeyColumns(Table table, LocalTable local) {
+            List<String> columnNames =
+                    table.columns().stream().map(Column::name).toList();
+            return parseKeyNames().stream()
+                    .map(name -> local.findIndex(columnNames, name))
+                    .toList();
+        }
+
         List<String> parseKeyNames() {
             return QUOTED_NAME
                     .matcher(keyColumns)
@@ -312,12 +323,9 @@ public final class LocalValues {
 
     /** Returns the queries for the stored entries of a row to insert. There are none if the table has no entry. */
     public List<EntryQuery> listRestoreQueries(Table table, LocalTable local) throws SQLException {
-        List<String> columnNames = table.columns().stream().map(Column::name).toList();
         List<EntryQuery> queries = new ArrayList<>();
         for (Group group : listGroups(table)) {
-            List<Integer> keyIndexes = group.parseKeyNames().stream()
-                    .map(name -> local.findIndex(columnNames, name))
-                    .toList();
+            List<Integer> keyIndexes = group.findKeyColumns(table, local);
             if (keyIndexes.contains(-1)) {
                 continue;
             }
@@ -333,6 +341,34 @@ public final class LocalValues {
             }
         }
         return queries;
+    }
+
+    /**
+     * Returns WHERE clauses that together select all entries that the rows {@code p} of the clause {@code from} can save, or can restore
+     * in the SQLite {@code database}.
+     */
+    public List<String> listEntryConditions(Table table, LocalTable local, String database, String from)
+            throws SQLException {
+        if (local.listLocalColumns(table).isEmpty()) {
+            return List.of();
+        }
+        String name = table.getDisplayName();
+        Set<Group> groups = new LinkedHashSet<>(session.queryList(
+                LIST_GROUPS.replace("FROM _slicerelay", "FROM " + database + "._slicerelay"),
+                result -> new Group(name, result.getString(1)),
+                name,
+                name));
+        groups.add(new Group(name, formatKeyColumns(table.getColumns(table.keyColumns()))));
+        List<String> conditions = new ArrayList<>();
+        for (Group group : groups) {
+            List<Integer> key = group.findKeyColumns(table, local);
+            if (!key.contains(-1)) {
+                conditions.add(" WHERE table_name = " + syntax.quoteLiteral(name) + " AND key_columns = "
+                        + syntax.quoteLiteral(group.keyColumns()) + " AND row_key IN (SELECT "
+                        + formatRowKey(local, table.getColumns(key)) + from + ")");
+            }
+        }
+        return conditions;
     }
 
     boolean hasEntries(BoundTable table) throws SQLException {

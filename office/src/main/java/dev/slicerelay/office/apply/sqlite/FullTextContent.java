@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -179,6 +180,19 @@ final class FullTextContent {
         return session.queryList(
                 "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE 'CREATE VIRTUAL TABLE%USING%fts%'",
                 result -> Map.entry(result.getString(1), result.getString(2)));
+    }
+
+    /** Returns the {@code content} table or view of each index that has one. */
+    Map<String, String> readExternalContents() throws SQLException {
+        Map<String, String> contents = new TreeMap<>();
+        for (Map.Entry<String, String> index : readIndexes()) {
+            Matcher content = CONTENT_OPTION.matcher(index.getValue());
+            String name = content.find() ? SqliteTableDefinition.unquoteName(content.group(1)) : "";
+            if (!name.isEmpty()) {
+                contents.put(index.getKey(), name);
+            }
+        }
+        return contents;
     }
 
     private void interposeView(

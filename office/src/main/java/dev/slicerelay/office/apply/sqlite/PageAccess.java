@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.PathPrefetcher;
@@ -41,6 +43,28 @@ public final class PageAccess {
 
     public Path getPath() {
         return dialect.getLog().files().getPath();
+    }
+
+    /** Returns the directory of the database, which also gets the unlinked files of a merge. */
+    public Path getDirectory() {
+        return requireNonNull(getPath().getParent());
+    }
+
+    /** Makes the programs that the connection compiles include foreign keys. No transaction may be open. */
+    public void enforceForeignKeys() throws SQLException {
+        dialect.getTransactions().setForeignKeys(true);
+    }
+
+    /** Opens a writer on {@code file}, which is a version of this database. */
+    public Dialect openOverlay(OverlayFile file) throws SQLException {
+        SqlSession session =
+                file.openSession("PRAGMA foreign_keys = ON", "PRAGMA cache_size = -" + SqliteBackend.WRITER_CACHE_KIB);
+        try {
+            return new SqliteDialect(session, dialect.getSurrogates(), null);
+        } catch (SQLException e) {
+            session.close();
+            throw e;
+        }
     }
 
     /** Returns how much this process has read from any disk. Needs a supported platform. */

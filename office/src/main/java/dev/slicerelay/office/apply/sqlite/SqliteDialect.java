@@ -12,7 +12,6 @@ import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.OutboxStatements;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
-import dev.slicerelay.office.apply.dialect.Transactions;
 import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -34,6 +33,7 @@ final class SqliteDialect implements Dialect {
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
     private final SqlSession session;
+    private final Surrogates surrogates;
     private final DigitsColumns digitsColumns;
     private final SqliteRowStatements rowStatements;
     private final SqliteWriteMonitor monitor;
@@ -41,6 +41,7 @@ final class SqliteDialect implements Dialect {
 
     SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable Path writtenFile) throws SQLException {
         this.session = session;
+        this.surrogates = surrogates;
         registerFunctions(session);
         digitsColumns = new DigitsColumns(this);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
@@ -54,6 +55,10 @@ final class SqliteDialect implements Dialect {
         ExactNumberFunction.registerFunction(session.getConnection());
         DigitsFunctions.registerFunctions(session.getConnection());
         OfficeConnectionFunction.registerFunction(session.getConnection());
+    }
+
+    Surrogates getSurrogates() {
+        return surrogates;
     }
 
     WriteAheadLog getLog() {
@@ -91,7 +96,7 @@ final class SqliteDialect implements Dialect {
     }
 
     @Override
-    public Transactions getTransactions() {
+    public SqliteTransactions getTransactions() {
         return transactions;
     }
 

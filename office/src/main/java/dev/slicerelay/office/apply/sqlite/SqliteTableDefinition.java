@@ -79,7 +79,7 @@ public final class SqliteTableDefinition {
         }
     }
 
-    String formatStatement(TableName name) {
+    public String formatStatement(TableName name) {
         StringJoiner options = new StringJoiner(",");
         if (withoutRowid) {
             options.add(" WITHOUT ROWID");
@@ -215,6 +215,16 @@ public final class SqliteTableDefinition {
             }
         }
         return collation;
+    }
+
+    /** Returns the clause AS of a generated column, with any STORED or VIRTUAL. */
+    String getGenerationClause(String columnName) {
+        List<String> tokens = findColumn(columnName);
+        int start = 0;
+        while (!toKeyword(tokens.get(start)).equals("AS")) {
+            start = findNextConstraint(tokens, start);
+        }
+        return String.join("", tokens.subList(start, findNextConstraint(tokens, start)));
     }
 
     private List<String> findColumn(String columnName) {

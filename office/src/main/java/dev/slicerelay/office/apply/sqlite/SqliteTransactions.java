@@ -33,7 +33,7 @@ final class SqliteTransactions extends Transactions {
     private final RollbackTriggers rollbackTriggers;
     private final RollbackClauses rollbackClauses;
     private final MachineQueue queue = MachineQueue.forCurrentUser();
-    /** Null for a reader. */
+    /** Null for a reader, and for the writer of an {@link OverlayFile}. */
     private @Nullable WriteAheadLog log;
 
     private OptionalLong maxOrphanCount = OptionalLong.empty();
@@ -63,18 +63,23 @@ final class SqliteTransactions extends Transactions {
         getLog().writeLock().setWaitListener(listener);
     }
 
+    /** The setting cannot change inside a transaction. */
+    void setForeignKeys(boolean isEnforced) throws SQLException {
+        if (enforcingForeignKeys != isEnforced) {
+            session.executeSql("PRAGMA foreign_keys = " + isEnforced);
+            enforcingForeignKeys = isEnforced;
+        }
+    }
+
     @Override
     public void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException {
-        boolean enforcesForeignKeys = foreignKeys == ForeignKeys.ENFORCED;
-        // The setting cannot change inside a transaction.
-        if (enforcingForeignKeys != enforcesForeignKeys) {
-            session.executeSql("PRAGMA foreign_keys = " + enforcesForeignKeys);
-            enforcingForeignKeys = enforcesForeignKeys;
-        }
+        setForeignKeys(foreignKeys == ForeignKeys.ENFORCED);
         isWriting = true;
         rollbackTriggers.beginTransaction();
         rollbackClauses.beginTransaction();
-        if (isLoad
+        if (log == null) {
+            session.executeUpdate("BEGIN");
+        } else if (isLoad
                 && session.queryLong("PRAGMA page_count") * session.queryLong("PRAGMA page_size")
                         <= MAX_MEMORY_JOURNAL_FILE_BYTES) {
             beginWithJournalInMemory();
@@ -150,7 +155,11 @@ final class SqliteTransactions extends Transactions {
         rowStatements.dropGuards();
         rollbackTriggers.restoreTriggers();
         rollbackClauses.restoreClauses();
-        getLog().commitTransaction();
+        if (log == null) {
+            session.executeUpdate("COMMIT");
+        } else {
+            log.commitTransaction();
+        }
         isWriting = false;
     }
 

@@ -92,7 +92,6 @@ class TableConversionTest {
             strings = {
                 "CREATE VIRTUAL TABLE search USING fts5(name, content=item)",
                 "CREATE VIEW numbered AS SELECT rowid FROM item",
-                "CREATE INDEX item_length ON item (length(name))",
                 "ALTER TABLE item ADD COLUMN initial AS (substr(name, 1, 1))"
             })
     void leavesATableThatALocalObjectNeedsInKeyOrder(String statement) throws SQLException {
@@ -102,6 +101,17 @@ class TableConversionTest {
         convertTables();
 
         assertThat(hasArrivalOrder()).isFalse();
+    }
+
+    @Test
+    void convertsATableWithAnExpressionIndex() throws SQLException {
+        loadItems();
+        office.executeSql("CREATE INDEX item_length ON item (length(name)) WHERE id % 2 = 0");
+
+        convertTables();
+
+        assertThat(hasArrivalOrder()).isTrue();
+        assertThat(office.queryRows("PRAGMA integrity_check")).containsExactly("ok");
     }
 
     @Test

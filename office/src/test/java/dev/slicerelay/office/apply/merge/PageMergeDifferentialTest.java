@@ -120,13 +120,16 @@ class PageMergeDifferentialTest {
                 if (!isRestricted) {
                     assertMerged(merged, writer, mode, delivery);
                 }
+                assertThat(merged.findMergeWarning().orElse(""))
+                        .as("delivery %d", delivery)
+                        .doesNotStartWith("The last");
                 assertSameContent(merged, reference, delivery, isConverted);
 
-                List<String> statements = new ArrayList<>();
+                List<String> statements = additions.takeCleanupStatements();
                 for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
                     statements.addAll(additions.drawCompatibleStatements());
                 }
-                if (seed % 2 == 1 && random.nextInt(3) == 0) {
+                while (seed % 2 == 1 && random.nextInt(5) < 2) {
                     statements.addAll(additions.drawRestrictingStatements());
                     isRestricted = true;
                 }
@@ -164,15 +167,14 @@ class PageMergeDifferentialTest {
         return new TestOffice(TestOffice.Engine.SQLITE, file.toString(), thresholds);
     }
 
+    /** The id of an exception, and its hint for retries, depend on which other changes SQL has applied with it. */
     private static void assertSameContent(TestOffice merged, TestOffice reference, int delivery, boolean isConverted)
             throws SQLException {
-        assertThat(merged.queryRows("PRAGMA integrity_check"))
-                .as("delivery %d", delivery)
-                .containsExactly("ok");
         List<String> queries = new ArrayList<>(reference.queryRows("""
                 SELECT 'SELECT ' || group_concat(format('quote(%s), hex(%s)', c.name, c.name)) || ' FROM ' || t.name
                 FROM sqlite_schema t, pragma_table_info(t.name) c
-                WHERE t.type = 'table' AND (t.name, c.name) <> ('_slicerelay_exception', 'id')
+                WHERE t.type = 'table' AND NOT (t.name = '_slicerelay_exception' AND c.name IN ('id', 'definite'))
+                    AND t.name NOT GLOB '*_search_*'
                 GROUP BY t.name"""));
         queries.add(isConverted ? SELECT_UNORDERED_SCHEMA : "SELECT type, name, tbl_name, sql FROM sqlite_schema");
         for (String query : queries) {
@@ -187,6 +189,13 @@ class PageMergeDifferentialTest {
             }
             assertThat(actual.size()).as("delivery %d: %s", delivery, query).isEqualTo(expected.size());
         }
+        // This check of a full-text index uses the structure that the connection has last read, so it follows the
+        // queries.
+        assertThat(merged.queryRows("PRAGMA integrity_check"))
+                .as("delivery %d", delivery)
+                .containsExactly("ok");
+        assertThat(merged.getDatabase().getReport().rowCount())
+                .isEqualTo(reference.getDatabase().getReport().rowCount());
         assertThat(reference.getDatabase().getReport().warnings())
                 .isSubsetOf(merged.getDatabase().getReport().warnings());
     }

@@ -164,32 +164,61 @@ class PageMergeTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '@', textBlock = """
-            CREATE TRIGGER audit AFTER INSERT ON product BEGIN SELECT 1; END  @ a trigger on INSERT
-            CREATE INDEX short ON product (name) WHERE id < 5                 @ the index short
-            CREATE INDEX folded ON product (lower(name))                      @ the index folded
-            ALTER TABLE product ADD COLUMN twice AS (id * 2)                  @ the generated column twice
-            """)
-    void localDefinitionCostsTheMergeOnlyOfItsOwnTable(String statement, String reason) throws SQLException {
+    @ValueSource(
+            strings = {
+                "CREATE TRIGGER audit AFTER INSERT ON product BEGIN SELECT 1; END",
+                "CREATE INDEX short ON product (name) WHERE product.id < 5",
+                "CREATE UNIQUE INDEX folded ON product (lower(name) DESC)",
+                "ALTER TABLE product ADD COLUMN twice AS (id * 2)"
+            })
+    void localDefinitionIsMerged(String statement) throws SQLException {
         loadShop();
         office.executeSql(statement);
 
-        assertMerged("+price|2|2|1.00", "-label|1");
-        assertDeclined(reason, "+product|3|d|file|1");
+        assertMerged("+product|3|d|file|1", "~product|1|a|jigsaw|1", "-product|7");
 
         assertThat(office.queryRows("SELECT name FROM product WHERE id = 3")).containsExactly("file");
     }
 
     @Test
-    void checkConstraintCostsTheMergeOnlyIfARowViolatesIt() throws SQLException {
+    void storedGeneratedColumnFollowsReplicatedAndLocalValues() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; name text"));
+        office.executeSql(
+                "CREATE TABLE item (id INTEGER PRIMARY KEY, size AS (length(label)), name TEXT,"
+                        + " label TEXT GENERATED ALWAYS AS (upper(name) || shelf) STORED NOT NULL, shelf DEFAULT '')",
+                "CREATE INDEX by_label ON item (label, size)");
+        assertMerged("+item|1|saw", "+item|2|axe");
+        office.executeSql("UPDATE item SET shelf = id");
+
+        assertMerged("~item|1|awl", "+item|3|null", "+item|4|file", "-item|2");
+
+        assertThat(office.queryRows("SELECT label, size FROM item")).containsExactlyInAnyOrder("AWL1|4", "FILE|4");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|3");
+    }
+
+    @Test
+    void indexExpressionThatFailsCostsTheMergeOfItsTable() throws SQLException {
+        loadShop();
+        office.executeSql("CREATE INDEX by_size ON product (iif(id > 7, name ->> 'size', 0))");
+
+        assertDeclined(
+                "malformed JSON", "+product|8|d|file|1", "+product|9|e|{}|1", "+price|2|8|1.00", "+price|3|9|1.00");
+
+        assertThat(office.findMergeWarning().orElseThrow()).startsWith("A table of");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|8", "HELD price|2");
+        assertThat(office.queryRows("SELECT id FROM price")).containsExactlyInAnyOrder("1", "3");
+    }
+
+    @Test
+    void checkConstraintParksOnlyTheRowsThatViolateIt() throws SQLException {
         loadShop();
         office.executeSql(
                 "ALTER TABLE product ADD COLUMN max_length INTEGER DEFAULT 4 CHECK (length(name) <= max_length AND id < 9)",
                 "UPDATE product SET max_length = 6 WHERE id = 1");
 
         assertMerged("+product|3|d|file|1", "~product|1|a|jigsaw|1");
-        assertDeclined("CHECK constraint failed", "~product|2|b|jigsaw|1");
-        assertDeclined("CHECK constraint failed", "+product|9|e|rasp|1");
+        assertMerged("~product|2|b|jigsaw|1");
+        assertMerged("+product|9|e|rasp|1");
 
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|2", "PARKED product|9");
     }
@@ -213,7 +242,9 @@ class PageMergeTest {
         office.deliverChanges("+item|a");
         assertMerged("+item|b");
 
-        assertDeclined("CHECK constraint failed", "+item|c");
+        assertMerged("+item|c");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED item|c");
     }
 
     @Test
@@ -235,25 +266,25 @@ class PageMergeTest {
                 "CREATE TRIGGER audit AFTER INSERT ON product BEGIN INSERT INTO arrival VALUES (new.id); END");
 
         assertMerged("~product|1|a|jigsaw|1", "-product|7");
-        assertDeclined("a trigger on INSERT", "~product|7|c|awl|1");
+        assertMerged("~product|7|c|awl|1");
 
         assertThat(office.queryRows("SELECT id FROM arrival")).containsExactly("7");
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '@', textBlock = """
-            +price|2|99|1.00    @ without its parent in table product @ HELD price|2
-            ~price|1|99|9.50    @ without its parent in table product @ HELD price|1
-            +label|2|missing    @ without its parent in table product @ HELD label|2
-            +kind|2|nails|3     @ without its parent in table kind    @ HELD kind|2
-            -product|1          @ table price references              @ RETAINED product|1
-            ~product|2|z|axe|1  @ table label references              @ RETAINED product|2
-            +product|3|a|file|1 @ a duplicate in the unique index     @ PARKED product|3
+            +price|2|99|1.00    @ HELD price|2
+            ~price|1|99|9.50    @ HELD price|1
+            +label|2|missing    @ HELD label|2
+            +kind|2|nails|3     @ HELD kind|2
+            -product|1          @ RETAINED product|1
+            ~product|2|z|axe|1  @ RETAINED product|2
+            +product|3|a|file|1 @ PARKED product|3
             """)
-    void violationIsLeftToSql(String change, String reason, String exception) throws SQLException {
+    void violationIsLeftToSqlWithinTheMerge(String change, String exception) throws SQLException {
         loadShop();
 
-        assertDeclined(reason, change, "+kind|9|paint|null");
+        assertMerged(change, "+kind|9|paint|null");
 
         assertThat(office.listExceptions()).containsExactly(exception);
         assertThat(office.queryRows("SELECT name FROM kind WHERE id = 9")).containsExactly("paint");
@@ -279,7 +310,7 @@ class PageMergeTest {
                 "INSERT INTO sale VALUES ('7')");
 
         assertMerged("-price|1", "-product|1");
-        assertDeclined("table sale references", "-product|7");
+        assertMerged("-product|7");
 
         assertThat(office.queryRows("SELECT product_id FROM sale")).containsExactly("7");
         assertThat(office.listExceptions()).containsExactly("RETAINED product|7");
@@ -297,12 +328,10 @@ class PageMergeTest {
                 "INSERT INTO sale SELECT id, zeroblob(900) FROM item WHERE id % 3 = 0");
 
         for (int referencedId : List.of(0, 3, 6, 1500, 2997)) {
-            assertDeclined(
-                    "table sale references",
-                    IntStream.range(0, 3000)
-                            .filter(id -> id % 3 > 0 || id == referencedId)
-                            .mapToObj(id -> "-item|" + id)
-                            .toArray(String[]::new));
+            assertMerged(IntStream.range(0, 3000)
+                    .filter(id -> id % 3 > 0 || id == referencedId)
+                    .mapToObj(id -> "-item|" + id)
+                    .toArray(String[]::new));
             assertThat(office.listExceptions()).containsExactly("RETAINED item|" + referencedId);
             office.deliverChanges(inserts);
         }
@@ -312,7 +341,8 @@ class PageMergeTest {
     void changeOfAReferencedValueIsCheckedDespiteAnIndexThatIgnoresIt() throws SQLException {
         loadShop();
         office.executeSql("CREATE INDEX by_code ON product (code COLLATE NOCASE)");
-        assertDeclined("table label references", "~product|2|B|axe|1");
+        assertMerged("~product|2|B|axe|1");
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|2");
         assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
     }
 
@@ -337,7 +367,7 @@ class PageMergeTest {
                 "PRAGMA foreign_keys = ON",
                 "CREATE TABLE sale " + definition,
                 "INSERT INTO sale VALUES ('" + value + "')");
-        assertDeclined("table sale", "-item|7", "-unit|kg ", "-tag|new");
+        office.deliverChanges("-item|7", "-unit|kg ", "-tag|new");
         assertThat(office.queryRows("SELECT ref FROM sale")).containsExactly(value);
         assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
         assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED");
@@ -351,7 +381,7 @@ class PageMergeTest {
                 "PRAGMA foreign_keys = ON",
                 "CREATE TABLE sale (item_id REFERENCES item, code REFERENCES item (code))",
                 "INSERT INTO sale VALUES (1, 20)");
-        assertDeclined("table sale references", "-item|1", "~item|2|21", "-item|3");
+        assertMerged("-item|1", "~item|2|21", "-item|3");
         assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED item|1", "RETAINED item|2");
     }
@@ -371,13 +401,13 @@ class PageMergeTest {
         assertThat(office.queryRows("SELECT id FROM product WHERE shelf = 'A'")).containsExactly("7");
 
         office.executeSql("INSERT INTO sign VALUES ('A')");
-        assertDeclined("table sign references", "-product|7");
+        assertMerged("-product|7");
         assertThat(office.listExceptions()).containsExactly("RETAINED product|7");
 
         office.executeSql("DELETE FROM sign");
         office.retryExceptions();
         office.executeSql("DELETE FROM shelf");
-        assertDeclined("without its parent in table shelf", "+product|7|c|awl|1");
+        assertMerged("+product|7|c|awl|1");
         assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value"))
                 .containsExactly("A");
         assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
@@ -421,7 +451,7 @@ class PageMergeTest {
     }
 
     @Test
-    void exceptionCostsTheMergeOnlyOfTheRowsThatItInvolves() {
+    void changesThatInvolveAnExceptionAreMerged() {
         loadShop();
         office.deliverChanges("~product|7|a|awl|1", "+price|5|50|1.00");
         office.restartOffice();
@@ -429,10 +459,10 @@ class PageMergeTest {
         assertMerged("+product|3|d|file|1", "+price|2|3|2.00", "-price|1");
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|7", "HELD price|5");
 
-        assertDeclined("parked, held or retained", "+price|3|7|1.00");
-        assertDeclined("parked, held or retained", "+product|50|e|vise|1");
+        assertMerged("+price|3|7|1.00");
+        assertMerged("+product|50|e|vise|1");
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|7", "HELD price|3");
-        assertDeclined("parked, held or retained", "~product|7|f|awl|1");
+        assertMerged("~product|7|f|awl|1");
         assertThat(office.listExceptions()).isEmpty();
     }
 
@@ -455,7 +485,7 @@ class PageMergeTest {
                 "CREATE TABLE tag (id INTEGER PRIMARY KEY, nonce DEFAULT (randomblob(16)))");
 
         assertMerged("+item|1|saw");
-        assertDeclined("refuses NULL in column name", "+item|2|null");
+        assertMerged("+item|2|null");
         assertDeclined("the local column nonce", "+tag|1", "+tag|2");
 
         assertThat(office.queryRows("SELECT id, seen_at > '2020' FROM item")).containsExactly("1|1");

@@ -1,6 +1,8 @@
 package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.sql.SqlText;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ final class RandomLocalAdditions {
     private final RandomSlice slice;
     private final Map<String, List<String>> localColumns = new HashMap<>();
     private final List<String> childInserts = new ArrayList<>();
+    private final List<String> cleanupStatements = new ArrayList<>();
     private int objectCount;
 
     RandomLocalAdditions(RandomGenerator random, RandomSlice slice) {
@@ -49,6 +52,10 @@ final class RandomLocalAdditions {
                                 table.columns().reversed(),
                                 ", ",
                                 column -> column.name().toUpperCase(Locale.ROOT) + " " + selectType(column))
+                        + (random.nextBoolean()
+                                ? ", total AS (length(note) + length("
+                                        + table.columns().getLast().name() + ")) STORED"
+                                : "")
                         + ", PRIMARY KEY (" + formatKey(table) + " DESC))");
                 listLocalColumns(table).add("note");
             }
@@ -65,12 +72,12 @@ final class RandomLocalAdditions {
         };
     }
 
-    /** Returns statements after which a page merge is still possible. */
+    /** Returns statements after which a page merge needs no SQL. */
     List<String> drawCompatibleStatements() {
         Table table = slice.drawElement(slice.getSchema().tables());
         List<String> local = listLocalColumns(table);
         String name = "local" + ++objectCount;
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(12)) {
             case 0, 1 -> {
                 local.add(name);
                 yield List.of("ALTER TABLE " + table.name() + " ADD COLUMN " + name + " "
@@ -84,6 +91,19 @@ final class RandomLocalAdditions {
                         "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) INSERT INTO filler SELECT NULL, zeroblob(i * 9) FROM n",
                         "DELETE FROM filler WHERE id % 5 > 0");
             case 5 -> List.of("VACUUM");
+            case 6 ->
+                List.of("CREATE INDEX " + name + " ON " + table.name() + " (" + drawExpression(table)
+                        + slice.drawElement(List.of("", " COLLATE NOCASE DESC", ", " + drawIndexedColumn(table)))
+                        + ")");
+            case 7 ->
+                List.of("CREATE INDEX " + name + " ON " + table.name() + " (" + drawIndexedColumn(table) + ") WHERE "
+                        + drawCondition(table, 3));
+            case 8 ->
+                List.of(
+                        "ALTER TABLE " + table.name() + " ADD COLUMN " + name
+                                + slice.drawElement(List.of("", " TEXT", " REAL")) + " AS (" + drawExpression(table)
+                                + ")",
+                        "CREATE INDEX " + name + "_index ON " + table.name() + " (" + name + ")");
             default -> drawLocalUpdate(table);
         };
     }
@@ -114,21 +134,30 @@ final class RandomLocalAdditions {
         return statements;
     }
 
-    /** Returns statements after which some deliveries need SQL. */
+    /** Returns statements after which SQL has a part in some deliveries. */
     List<String> drawRestrictingStatements() {
         Table table = slice.drawElement(slice.getSchema().tables());
         String name = "local" + ++objectCount;
         String key = formatKey(table);
-        String column = slice.drawElement(table.columns()).name();
         String type = slice.drawElement(List.of("", " TEXT", " INTEGER"));
-        return switch (random.nextInt(6)) {
-            case 0 ->
-                List.of("CREATE TRIGGER " + name + " AFTER " + slice.drawElement(List.of("INSERT", "UPDATE", "DELETE"))
-                        + " ON " + table.name() + " BEGIN UPDATE filler SET content = '" + name + "'; END");
-            case 1 ->
-                List.of("CREATE INDEX " + name + " ON " + table.name()
-                        + slice.drawElement(
-                                List.of(" (length(" + column + "))", " (" + column + ") WHERE " + column + " > 5")));
+        return switch (random.nextInt(10)) {
+            case 0, 1, 2, 3 -> drawTrigger(table, name);
+            case 4 -> drawFullTextIndex(table, name);
+            case 5 ->
+                // The stored rows are exempt from this constraint, and from the next.
+                List.of(
+                        "ALTER TABLE " + table.name() + " ADD COLUMN " + name + " DEFAULT 1",
+                        "UPDATE " + table.name() + " SET " + name + " = 0",
+                        "ALTER TABLE " + table.name() + " ADD COLUMN " + name + "_check CHECK (NOT (" + name + " AND "
+                                + drawCondition(table, 11) + "))");
+            case 6 -> {
+                cleanupStatements.add("DROP INDEX " + name + "_index");
+                yield List.of(
+                        "ALTER TABLE " + table.name() + " ADD COLUMN " + name + " DEFAULT 1",
+                        "UPDATE " + table.name() + " SET " + name + " = 0",
+                        "CREATE UNIQUE INDEX " + name + "_index ON " + table.name() + " (" + drawExpression(table)
+                                + ") WHERE " + name + " AND " + drawCondition(table, 5));
+            }
             default -> {
                 childInserts.add("INSERT OR IGNORE INTO " + name + " SELECT " + key + " FROM " + table.name()
                         + " ORDER BY " + key + " DESC LIMIT 2");
@@ -142,15 +171,104 @@ final class RandomLocalAdditions {
         };
     }
 
+    /** Returns what must follow the next delivery. If several rows want a unique value that a delivery frees, any one may get it. */
+    List<String> takeCleanupStatements() {
+        List<String> statements = new ArrayList<>(cleanupStatements);
+        cleanupStatements.clear();
+        return statements;
+    }
+
+    private List<String> drawTrigger(Table table, String name) {
+        String event = slice.drawElement(List.of("INSERT", "INSERT", "UPDATE", "DELETE", "DELETE"));
+        String row = event.equals("DELETE") ? "old." : "new.";
+        String key = SqlText.joinEach(SqlText.getColumnNames(table, table.keyColumns()), ", ", column -> row + column);
+        String isSelected =
+                formatCondition(row + slice.drawElement(table.columns()).name(), 13);
+        List<String> local = listLocalColumns(table);
+        String other = slice.drawElement(slice.getSchema().tables()).name();
+        String value = row + drawColumn(table);
+        String body = switch (random.nextInt(8)) {
+            case 0 ->
+                "SELECT RAISE(" + slice.drawElement(List.of("ABORT, 'no'", "FAIL, 'no'", "ROLLBACK, 'no'")) + ") WHERE "
+                        + isSelected;
+            case 1 -> "SELECT RAISE(IGNORE) WHERE " + isSelected;
+            case 2 -> "INSERT INTO " + name + "_log SELECT " + value + ", count(*) FROM " + formatParent(table, row);
+            case 3 ->
+                local.isEmpty()
+                        ? "DELETE FROM " + other
+                        : "UPDATE " + table.name() + " SET " + slice.drawElement(local) + " = 'seen' WHERE ("
+                                + formatKey(table) + ") = (" + key + ")";
+            default -> "INSERT INTO " + name + "_log VALUES (" + value + ", " + value + " = '1')";
+        };
+        String columns = event.equals("UPDATE") ? " OF " + SqlText.joinEach(table.columns(), ", ", Column::name) : "";
+        return List.of(
+                "CREATE TABLE " + name + "_log (value, detail)",
+                "CREATE TRIGGER " + name + slice.drawElement(List.of(" BEFORE ", " AFTER ")) + event + columns + " ON "
+                        + table.name() + " BEGIN " + body + "; END");
+    }
+
+    /** Returns a table and the condition for the parent of {@code row} in it. Without a parent table, no row meets that. */
+    private String formatParent(Table table, String row) {
+        Schema schema = slice.getSchema();
+        for (ForeignKey key : schema.foreignKeys()) {
+            Table parent = schema.getTable(key.parentTable());
+            if (schema.getTable(key.childTable()).equals(table)
+                    && key.parentTable() < key.childTable()
+                    && parent.keyColumns().containsAll(key.parentColumns())) {
+                return parent.name() + " WHERE ("
+                        + String.join(", ", SqlText.getColumnNames(parent, key.parentColumns()))
+                        + ") = ("
+                        + SqlText.joinEach(SqlText.getColumnNames(table, key.childColumns()), ", ", name -> row + name)
+                        + ")";
+            }
+        }
+        return slice.drawElement(schema.tables()).name() + " WHERE " + row
+                + table.columns().getFirst().name() + " = x'ff'";
+    }
+
+    /** The index has the keys of the table's rows. */
+    private static List<String> drawFullTextIndex(Table table, String name) {
+        String words = "'k' || "
+                + SqlText.joinEach(
+                        SqlText.getColumnNames(table, table.keyColumns()),
+                        " || 'x' || ",
+                        column -> "hex(#" + column + ")");
+        return List.of(
+                "CREATE VIRTUAL TABLE " + name + "_search USING fts5 (words)",
+                "INSERT INTO " + name + "_search SELECT " + words.replace("#", "") + " FROM " + table.name(),
+                "CREATE TRIGGER " + name + "_insert AFTER INSERT ON " + table.name() + " BEGIN INSERT INTO " + name
+                        + "_search VALUES (" + words.replace("#", "new.") + "); END",
+                "CREATE TRIGGER " + name + "_delete AFTER DELETE ON " + table.name() + " BEGIN DELETE FROM " + name
+                        + "_search WHERE words MATCH " + words.replace("#", "old.") + "; END");
+    }
+
+    private String drawExpression(Table table) {
+        return slice.drawElement(List.of("length(#)", "lower(#)", "(# || '')", "(# + 0.5)", "substr(hex(#), 1, 900)"))
+                .replace("#", drawColumn(table));
+    }
+
+    /** Returns a condition that about one row in {@code divisor} meets. */
+    private String drawCondition(Table table, int divisor) {
+        return formatCondition(slice.drawElement(table.columns()).name(), divisor);
+    }
+
+    private static String formatCondition(String value, int divisor) {
+        return "(length(hex(" + value + ")) + unicode(substr(hex(" + value + "), -1))) % " + divisor + " = 0";
+    }
+
     private String formatKeyQuery(Table table, int rowCount) {
         return "SELECT " + formatKey(table) + " FROM " + table.name() + " ORDER BY " + formatKey(table) + " LIMIT "
                 + rowCount + " OFFSET " + random.nextInt(30);
     }
 
-    private String drawIndexedColumn(Table table) {
+    private String drawColumn(Table table) {
         List<String> names = new ArrayList<>(listLocalColumns(table));
         table.columns().forEach(column -> names.add(column.name()));
-        return slice.drawElement(names)
+        return slice.drawElement(names);
+    }
+
+    private String drawIndexedColumn(Table table) {
+        return drawColumn(table)
                 + slice.drawElement(List.of("", "", " COLLATE NOCASE", " COLLATE rtrim"))
                 + (random.nextInt(3) == 0 ? " DESC" : "");
     }
