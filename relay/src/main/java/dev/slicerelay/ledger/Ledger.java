@@ -437,7 +437,7 @@ public final class Ledger {
     }
 
     public SpillBuffer createSpillBuffer() {
-        return new SpillBuffer(directory, options.planHeapBytes());
+        return SpillBuffer.createWithDiskReserve(directory, options.planHeapBytes());
     }
 
     public Plan planRecentChanges(RecentChanges changes) {

@@ -60,7 +60,7 @@ final class PayloadFiles {
     /** One payload in blocks. */
     final class PayloadFile implements AutoCloseable {
         private final Fingerprint fingerprint;
-        private final SpillBuffer storage = new SpillBuffer(directory, 0);
+        private final SpillBuffer storage = SpillBuffer.createWithDiskReserve(directory, 0);
         private final List<SpillBuffer.Handle> blocks = new ArrayList<>();
 
         /** Guarded by the map's lock on {@code fingerprint}. */

@@ -113,7 +113,7 @@ public final class EdgeRequestHandler {
                             (_, address) ->
                                     consumer.accept(reader.wrap(view.getImages().readImage(address))));
                 },
-                new SpillBuffer(spillDirectory, CACHE_HEAP_BYTES));
+                SpillBuffer.createWithDiskReserve(spillDirectory, CACHE_HEAP_BYTES));
         comparison.closers.push(scanner::close);
         comparison.responder = scanner::computeAnswer;
         return new EdgeRequest.ComparedSlice(view.getPosition(), SchemaCodec.hashSchema(view.getSchema()));

@@ -50,7 +50,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         this.images = images;
         heapBytes = options.planHeapBytes();
         groupRowCount = options.groupRowCount();
-        storage = new SpillBuffer(spillDirectory, heapBytes);
+        storage = SpillBuffer.createWithDiskReserve(spillDirectory, heapBytes);
     }
 
     @Override
@@ -161,7 +161,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         IntFunction<RowGroup> reader = index -> unsorted.get(index).readGroup();
         Table table = schema.getTable(group.table);
         group.stored.clear();
-        try (SpillBuffer runStorage = new SpillBuffer(spillDirectory, heapBytes)) {
+        try (SpillBuffer runStorage = SpillBuffer.createWithDiskReserve(spillDirectory, heapBytes)) {
             if (!group.byKey && group.operation != Operation.UPDATE && SpanSorter.hasIntegerKey(table)) {
                 new SpanSorter(table, images).sortRows(unsorted.size(), reader, runStorage, group::addSpan);
             } else {
