@@ -1,5 +1,4 @@
 package dev.slicerelay.io;
-import java.util.function.LongUnaryOperator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Byte arrays that stay on the heap up to a total size, and go to a temporary file beyond it. Not thread-safe. */
@@ -53,7 +53,7 @@ public final class SpillBuffer implements AutoCloseable {
                         FileOperations.createPrivateDirectories(directory), "spill", ".tmp");
             }
             requireReserve(data.length);
-return new Handle(null, ChecksummedBlocks.appendBlock(file, data, data.length), data.length);
+            return new Handle(null, ChecksummedBlocks.appendBlock(file, data, data.length), data.length);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write a temporary file in " + directory + ": " + e.getMessage(), e);
         }
@@ -64,7 +64,8 @@ return new Handle(null, ChecksummedBlocks.appendBlock(file, data, data.length), 
         if (uncheckedBytes >= CHECK_INTERVAL_BYTES) {
             long reserveBytes = reserveByCapacity.applyAsLong(directory.toFile().getTotalSpace());
             if (reserveBytes > 0 && directory.toFile().getUsableSpace() - addedBytes < reserveBytes) {
-                throw new IOException("the last " + (reserveBytes >> 20) + " MiB of the disk are reserved for the store");
+                throw new IOException(
+                        "the last " + (reserveBytes >> 20) + " MiB of the disk are reserved for the store");
             }
             uncheckedBytes = 0;
         }

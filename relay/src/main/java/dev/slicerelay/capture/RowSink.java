@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -16,6 +17,11 @@ public interface RowSink {
 
     /** Inserts or replaces a row. An image equal to the stored one changes at most its partition. */
     void upsertRow(int table, int partition, byte[] image);
+
+    /** As {@link #upsertRow} for each of {@code images}, which have distinct keys. */
+    default void upsertDistinctRows(int table, int partition, List<byte[]> images) {
+        images.forEach(image -> upsertRow(table, partition, image));
+    }
 
     /** Deletes a row, if it exists and belongs to {@code partition}. */
     void deleteRow(int table, int partition, byte[] key);

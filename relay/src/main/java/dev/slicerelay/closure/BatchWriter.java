@@ -1,12 +1,16 @@
 package dev.slicerelay.closure;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
@@ -21,7 +25,7 @@ final class BatchWriter {
     private static final int MAX_FIRST_WRITE_COUNT = 1 << 16;
 
     private static final int MAX_QUEUED_BYTES = 16 << 20;
-    private static final int LINKED_ROWS_PER_TASK = 4096;
+    private static final int LINKED_ROWS_PER_TASK = 1 << 15;
 
     private final List<TableGraph> tables;
     private final WorkerPool workers;
@@ -37,6 +41,15 @@ final class BatchWriter {
     void upsertRow(int table, int partition, byte[] image) {
         countWrite(image.length);
         tables.get(table).rows.queueWrite(partition, null, image);
+    }
+
+    void upsertDistinctRows(int table, int partition, List<byte[]> images) {
+        if (tables.get(table).rows.numbersCopies()) {
+            images.forEach(image -> upsertRow(table, partition, image));
+        } else {
+            applyQueuedWrites();
+            tables.get(table).writeDistinctRows(partition, images);
+        }
     }
 
     void deleteRow(int table, int partition, byte[] key) {
@@ -84,15 +97,33 @@ final class BatchWriter {
             ToIntFunction<TableGraph> entryCounts =
                     table -> Math.clamp((long) table.changes.size() - firstEntry, 0, LINKED_ROWS_PER_TASK);
             tables.forEach(table -> table.updateDomains(firstEntry, entryCounts.applyAsInt(table)));
+            Map<TableGraph, List<LinkGroup>> groups = readLinks(firstEntry, entryCounts);
             processTables(
                     entryCounts,
-                    (table, prefetcher) -> table.linkRows(firstEntry, entryCounts.applyAsInt(table), prefetcher));
+                    (table, prefetcher) ->
+                            requireNonNull(groups.get(table)).forEach(group -> group.applyLinks(prefetcher)));
             for (TableGraph table : tables) {
                 table.edges.forEach(
                         edge -> edge.updateParents(workers.getWriter().prefetcher()));
             }
         }
         tables.forEach(table -> table.rows.clearValueUpdates());
+    }
+
+    private Map<TableGraph, List<LinkGroup>> readLinks(int firstEntry, ToIntFunction<TableGraph> entryCounts) {
+        Map<TableGraph, List<LinkGroup>> groupsByTable = new HashMap<>();
+        List<LinkGroup> groups = new ArrayList<>();
+        int totalCount = 0;
+        for (TableGraph table : tables) {
+            int endEntry = firstEntry + entryCounts.applyAsInt(table);
+            for (int start = firstEntry; start < endEntry; start += Prefetcher.GROUP_SIZE) {
+                groups.add(new LinkGroup(table, start, Math.min(endEntry, start + Prefetcher.GROUP_SIZE)));
+                groupsByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(groups.getLast());
+            }
+            totalCount += endEntry - firstEntry;
+        }
+        workers.processTasks(groups, totalCount, (group, _) -> group.readLinks());
+        return groupsByTable;
     }
 
     private void countWrite(int byteCount) {

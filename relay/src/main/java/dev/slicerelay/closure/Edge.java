@@ -51,8 +51,7 @@ final class Edge extends GraphNode {
 
     private final List<Flow.ToChildren> childFlows = new ArrayList<>();
     private final List<Flow.ToParent> parentFlows = new ArrayList<>();
-    private final IntArrayList queuedChildren = new IntArrayList();
-    private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
+
     private final List<UnresolvedLink> unresolvedLinks = new ArrayList<>();
     private final List<Move> moves = new ArrayList<>();
 
@@ -147,7 +146,7 @@ final class Edge extends GraphNode {
         childFlows.forEach(flow -> invalidateChildren(value, flow.target(), true));
     }
 
-    /** Loads the records that {@link #applyUpdates} will read for {@code writes}. Several threads may call it while none writes. */
+    /** Loads the records that a {@link LinkGroup} will read for {@code writes}. Several threads may call it while none writes. */
     void prefetchParentKeys(List<WriteGroup.Write> writes) {
         if (!domain.index().readsRecordsForLookups()) {
             return;
@@ -163,34 +162,27 @@ final class Edge extends GraphNode {
         domain.index().findIds(keys);
     }
 
-    /** Queues the link that the child's {@code columns} describe, which are null if it was deleted. */
-    void updateRow(int child, @Nullable Row columns) {
-        queuedChildren.add(child);
-        queuedKeys.add(encodeReference(encoder, columns));
-    }
-
-    /** Applies the queued links, at most {@link Prefetcher#GROUP_SIZE}, to the child's table. It only reads the parent's. */
-    void applyUpdates(Prefetcher prefetcher) {
-        if (queuedKeys.isEmpty()) {
-            return;
-        }
-        int[] valueIds = domain.index().findIds(queuedKeys);
-        if (hasChildLists) {
+    /**
+     * Links at most {@link Prefetcher#GROUP_SIZE} children, in their table. It only reads the parent's.
+     *
+     * @param keys what each child references, or null
+     * @param valueIds the result of {@link dev.slicerelay.store.rows.KeyIndex#findIds} for {@code keys}
+     */
+    void linkChildren(IntArrayList rows, List<byte @Nullable []> keys, int[] valueIds, Prefetcher prefetcher) {
+        if (hasChildLists && valueIds.length > 0) {
             children.followFirstChildren(prefetcher.startAt(valueIds, 0, valueIds.length));
         }
         for (int index = 0; index < valueIds.length; index++) {
-            byte[] key = queuedKeys.get(index);
+            byte[] key = keys.get(index);
             if (key != null && valueIds[index] == NOT_FOUND) {
-                unresolvedLinks.add(new UnresolvedLink(queuedChildren.getInt(index), key));
+                unresolvedLinks.add(new UnresolvedLink(rows.getInt(index), key));
             } else {
-                moveChild(queuedChildren.getInt(index), valueIds[index]);
+                moveChild(rows.getInt(index), valueIds[index]);
             }
         }
-        queuedChildren.clear();
-        queuedKeys.clear();
     }
 
-    /** Completes {@link #applyUpdates} in the parent's table. */
+    /** Completes {@link #linkChildren} in the parent's table. */
     void updateParents(Prefetcher prefetcher) {
         unresolvedLinks.forEach(link -> moveChild(link.child(), domain.index().findOrAddId(link.key())));
         unresolvedLinks.clear();

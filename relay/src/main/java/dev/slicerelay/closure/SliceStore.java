@@ -237,6 +237,12 @@ public final class SliceStore extends TableStore {
         runWrite(() -> writer.upsertRow(table, partition, image));
     }
 
+    /** As {@link #upsertRow} for each of {@code images}, which have distinct keys. It is not queued, and uses all processors. */
+    public void upsertDistinctRows(int table, int partition, List<byte[]> images) {
+        startWrite("upsertDistinctRows");
+        runWrite(() -> writer.upsertDistinctRows(table, partition, images));
+    }
+
     public void deleteRow(int table, int partition, byte[] key) {
         startQueuedWrite("deleteRow");
         runWrite(() -> writer.deleteRow(table, partition, key));

@@ -12,6 +12,7 @@ import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
+import dev.slicerelay.store.rows.RowWrite;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ final class StoredTable {
         hasNumberedWrites = true;
     }
 
-    private boolean numbersCopies() {
+    boolean numbersCopies() {
         return table.hasSyntheticKey() && !hasNumberedWrites;
     }
 
@@ -193,14 +194,7 @@ final class StoredTable {
     }
 
     private void applyKeyedWrites(int[] linkedColumns, Prefetcher prefetcher) {
-        if (!queuedGroups.stream().allMatch(WriteGroup::isCompared)) {
-            ParallelTasks.runTasks(
-                    Math.ceilDiv(queuedGroups.size(), GROUPS_PER_TASK),
-                    task -> queuedGroups
-                            .subList(
-                                    task * GROUPS_PER_TASK, Math.min(queuedGroups.size(), (task + 1) * GROUPS_PER_TASK))
-                            .forEach(group -> group.compareWrites(table, index, linkedColumns)));
-        }
+        compareGroups(queuedGroups, linkedColumns);
         for (WriteGroup group : queuedGroups) {
             int[] rows = new int[group.writes.size()];
             Arrays.setAll(rows, offset -> group.writes.get(offset).row);
@@ -214,6 +208,40 @@ final class StoredTable {
         }
     }
 
+    private void compareGroups(List<WriteGroup> groups, int[] linkedColumns) {
+        if (!groups.stream().allMatch(WriteGroup::isCompared)) {
+            ParallelTasks.runTasks(
+                    Math.ceilDiv(groups.size(), GROUPS_PER_TASK),
+                    task -> groups.subList(
+                                    task * GROUPS_PER_TASK, Math.min(groups.size(), (task + 1) * GROUPS_PER_TASK))
+                            .forEach(group -> group.compareWrites(table, index, linkedColumns)));
+        }
+    }
+
+    /** Upserts rows with distinct keys, which are not synthetic. No write may be queued. */
+    void writeDistinctRows(int partition, List<byte[]> images, int[] linkedColumns) {
+        WriteGroup[] groups = new WriteGroup[Math.ceilDiv(images.size(), Prefetcher.GROUP_SIZE)];
+        ParallelTasks.runTasks(groups.length, task -> {
+            WriteGroup group = new WriteGroup();
+            int start = task * Prefetcher.GROUP_SIZE;
+            for (byte[] image : images.subList(start, Math.min(images.size(), start + Prefetcher.GROUP_SIZE))) {
+                group.writes.add(new WriteGroup.Write(partition, null, image));
+            }
+            group.compareWrites(table, index, linkedColumns);
+            groups[task] = group;
+        });
+        List<RowWrite> writes = new ArrayList<>(images.size());
+        for (WriteGroup group : groups) {
+            for (WriteGroup.Write write : group.writes) {
+                RowWrite version = recordUpsert(write, requireNonNull(write.image));
+                if (version != null) {
+                    writes.add(version);
+                }
+            }
+        }
+        index.writeImages(writes);
+    }
+
     /** Returns whether an earlier write of the queue has changed the row of {@code write}. */
     private boolean isComparisonObsolete(WriteGroup.Write write) {
         return write.row == KeyIndex.NOT_FOUND
@@ -223,22 +251,24 @@ final class StoredTable {
 
     private void applyWrite(WriteGroup.Write write) {
         if (write.image != null) {
-            writeImage(
-                    write.row == KeyIndex.NOT_FOUND ? index.addId(requireNonNull(write.key)) : write.row,
-                    write,
-                    write.image);
+            RowWrite version = recordUpsert(write, write.image);
+            if (version != null) {
+                index.writeImage(version.id(), version.image(), version.changedHorizon(), version.createdHorizon());
+            }
         } else if (write.row != KeyIndex.NOT_FOUND && partitions.getInt(write.row) == write.partition) {
             deletedRows.add(write.row);
             freedRows.add(write.row);
         }
     }
 
-    private void writeImage(int row, WriteGroup.Write write, byte[] image) {
+    /** Does all that an upsert needs but storing the image, and returns the version to store, or null if there is none. */
+    private @Nullable RowWrite recordUpsert(WriteGroup.Write write, byte[] image) {
+        int row = write.row == KeyIndex.NOT_FOUND ? index.addId(requireNonNull(write.key)) : write.row;
         setPartition(row, write.partition);
         deletedRows.remove(row);
         boolean isReinserted = freedRows.contains(row);
         if (write.difference == WriteGroup.Difference.NONE && !(isReinserted && changes.rows.contains(row))) {
-            return;
+            return null;
         }
         changes.hasReinsertedRows |= isReinserted;
         if (write.difference == WriteGroup.Difference.VALUES && !changes.rows.contains(row)) {
@@ -247,11 +277,14 @@ final class StoredTable {
             valueUpdates.remove(row);
         }
         long horizon = resources.getPosition().horizon() + 1;
-        index.writeImage(
-                row, image, horizon, write.comparedAddress == ABSENT || isReinserted ? horizon : write.createdHorizon);
+
         changes.recordRow(row, write.comparedAddress, getSet(row));
-        blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
-        recordSectionHorizon(row >> BLOCK_SHIFT, horizon);
+        if (blockHorizons.getLong(row >> BLOCK_SHIFT) != horizon) {
+            blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
+            recordSectionHorizon(row >> BLOCK_SHIFT, horizon);
+        }
+        return new RowWrite(
+                row, image, horizon, write.comparedAddress == ABSENT || isReinserted ? horizon : write.createdHorizon);
     }
 
     private void recordSectionHorizon(int block, long horizon) {

@@ -14,8 +14,8 @@ import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
 import dev.slicerelay.store.rows.RowCursor;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,7 +43,6 @@ final class TableGraph {
 
     private final StoreResources resources;
     private RowReader reader;
-    private RowReader oldReader;
 
     /** The region of the layer that determines the slices, or null until the batch that adds the table commits. */
     private @Nullable Region sliceRegion;
@@ -55,7 +54,6 @@ final class TableGraph {
         index = rows.index;
         changes = rows.changes;
         reader = createReader();
-        oldReader = createReader();
     }
 
     static TableGraph createEmpty(Table table, StoreResources resources) {
@@ -83,7 +81,6 @@ final class TableGraph {
     void bindTable(Table next) {
         rows.bindTable(next);
         reader = createReader();
-        oldReader = createReader();
     }
 
     RowReader createReader() {
@@ -143,7 +140,11 @@ final class TableGraph {
         rows.applyQueuedWrites(listLinkedColumns(), prefetcher);
     }
 
-    /** Returns the columns that {@link #linkRow} depends on. A predicate counts as reading all of them. */
+    void writeDistinctRows(int partition, List<byte[]> images) {
+        rows.writeDistinctRows(partition, images, listLinkedColumns());
+    }
+
+    /** Returns the columns that a {@link LinkGroup} depends on. A predicate counts as reading all of them. */
     private int[] listLinkedColumns() {
         BitSet columns = new BitSet();
         int columnCount = rows.table.columns().size();
@@ -209,61 +210,17 @@ final class TableGraph {
         return address == ABSENT ? null : cursor.readRow(address);
     }
 
-    /** Updates the edges and masks of {@code entryCount} written rows. {@link Edge#updateParents} must follow. */
-    void linkRows(int firstEntry, int entryCount, Prefetcher prefetcher) {
-        for (int entry = firstEntry; entry < firstEntry + entryCount; entry++) {
-            int row = changes.getRow(entry);
-            if (!rows.isValueUpdate(row)) {
-                linkWrittenRow(row, changes.getOldAddress(entry));
-            }
-            if ((entry + 1) % Prefetcher.GROUP_SIZE == 0 || entry + 1 == firstEntry + entryCount) {
-                edges.forEach(edge -> edge.applyUpdates(prefetcher));
-            }
-        }
-    }
-
-    private void linkWrittenRow(int row, long oldAddress) {
-        Row columns = readColumns(row, reader);
-        boolean isUpdate = columns != null && oldAddress != ABSENT;
-        if (isUpdate) {
-            oldReader.wrap(resources.getImages().readImage(oldAddress));
-        } else {
-            invalidateRow(row);
-        }
-        if (isUpdate && Arrays.equals(reader.getArray(), oldReader.getArray())) {
-            index.restoreAddress(row, oldAddress);
-        } else {
-            linkRow(row, columns, isUpdate);
-        }
-    }
-
-    private void linkRow(int row, @Nullable Row columns, boolean isUpdate) {
-
-        for (Edge edge : edges) {
-            if (edge.coversRow(row)
-                    && (!isUpdate
-                            || edge.foreignKey.where() != null
-                            || hasChangedColumn(edge.foreignKey.childColumns()))) {
-                edge.updateRow(row, columns);
-            }
-        }
-        for (RuleMask mask : masks) {
-            updateMask(mask, row, columns);
-        }
-    }
-
-    /** Compares {@link #oldReader} with {@link #reader}. */
-    private boolean hasChangedColumn(List<Integer> columns) {
-        for (int column : columns) {
-            if (!reader.hasEqualValue(oldReader, column)) {
-                return true;
-            }
-        }
-        return false;
+    RowImages getImages() {
+        return resources.getImages();
     }
 
     void setClock(RuleMask mask, long nowMicros) {
         mask.setClock(nowMicros, row -> updateMask(mask, row, readColumns(row, reader)));
+    }
+
+    /** {@code image} is null for a deleted row. */
+    void updateMask(RuleMask mask, int row, byte @Nullable [] image) {
+        updateMask(mask, row, image == null ? null : reader.wrap(image));
     }
 
     private void updateMask(RuleMask mask, int row, @Nullable Row columns) {
@@ -272,7 +229,7 @@ final class TableGraph {
         }
     }
 
-    private void invalidateRow(int row) {
+    void invalidateRow(int row) {
         for (Layer layer : layers) {
             layer.invalidateRow(row, true);
         }

@@ -63,14 +63,17 @@ final class WriteGroup {
 
     /** Compares writes with the rows of one table. One thread uses it. */
     static final class Comparer {
-        private final Table table;
+        private final int[] keyColumns;
+        private final RowWriter keyWriter;
         private final KeyIndex index;
         private final int[] linkedColumns;
         private final RowReader reader;
         private final RowReader storedReader;
 
         Comparer(Table table, KeyIndex index, int[] linkedColumns) {
-            this.table = table;
+            keyColumns = new int[table.keyColumns().size()];
+            Arrays.setAll(keyColumns, table.keyColumns()::get);
+            keyWriter = new RowWriter(keyColumns.length);
             this.index = index;
             this.linkedColumns = linkedColumns;
             reader = new RowReader(table.columns());
@@ -82,7 +85,7 @@ final class WriteGroup {
             List<byte @Nullable []> keys = new ArrayList<>(writes.size());
             for (Write write : writes) {
                 if (write.image != null) {
-                    write.key = RowWriter.encodeKey(table, reader.wrap(write.image));
+                    write.key = encodeKey(write.image);
                 }
                 keys.add(write.key);
             }
@@ -91,6 +94,14 @@ final class WriteGroup {
             for (int offset = 0; offset < rows.length; offset++) {
                 compareWrite(writes.get(offset), rows[offset]);
             }
+        }
+
+        private byte[] encodeKey(byte[] image) {
+            reader.wrap(image);
+            for (int column : keyColumns) {
+                keyWriter.addValue(reader, column);
+            }
+            return keyWriter.finishRow();
         }
 
         private void compareWrite(Write write, int row) {

@@ -73,8 +73,8 @@ final class LostRowFinder {
                             false))));
             SourceSlice.readSlice(source, definition, officeId, rows -> {
                 ProjectedSlice projected = new ProjectedSlice(schema, definition.getOfficeSchema(), rows);
-                try (ComparisonScanner slice =
-                        new ComparisonScanner(schema, projected, SpillBuffer.createWithDiskReserve(spillDirectory, 1 << 20))) {
+                try (ComparisonScanner slice = new ComparisonScanner(
+                        schema, projected, SpillBuffer.createWithDiskReserve(spillDirectory, 1 << 20))) {
                     for (int table = 0; table < schema.tables().size(); table++) {
                         if (!ReceiptTable.isReceiptTable(schema.getTable(table))) {
                             parts.accept(listExtraObjects(schema.getTable(table), table, projected));

@@ -67,6 +67,12 @@ public final class Replica extends StoreReplica<SliceStore> implements ChangeSin
     }
 
     @Override
+    public void upsertDistinctRows(int table, int partition, List<byte[]> images) {
+        lockStore().upsertDistinctRows(table, partition, images);
+        countChanges(images.size());
+    }
+
+    @Override
     public void deleteRow(int table, int partition, byte[] key) {
         prepareWrite().deleteRow(table, partition, key);
         countChanges(1);

@@ -26,9 +26,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
@@ -47,6 +49,7 @@ class CompactionPropertyTest {
     /** By key, the image and its horizons. */
     private Map<Integer, Version> rows = new HashMap<>();
 
+    private final List<Integer> undoneKeys = new ArrayList<>();
     private final Deque<Runnable> queuedJobs = new ArrayDeque<>();
     private final Deque<PinnedVersion> pinnedVersions = new ArrayDeque<>();
     private final Path directory;
@@ -195,10 +198,22 @@ class CompactionPropertyTest {
             int firstKey = random.nextInt(KEY_COUNT);
             int spread = random.nextBoolean() ? 400 : KEY_COUNT;
             int deletedPercent = new int[] {0, 20, 100}[random.nextInt(3)];
+            Set<Integer> writtenKeys = new HashSet<>();
+            if (random.nextInt(3) == 0) {
+                writeRange(store, firstKey, writtenKeys);
+            }
             random.ints(random.nextInt(800), 0, spread)
-                    .distinct()
-                    .forEach(offset -> writeRow(store, (firstKey + offset) % KEY_COUNT, deletedPercent));
-            commitNext(store);
+                    .map(offset -> (firstKey + offset) % KEY_COUNT)
+                    .filter(writtenKeys::add)
+                    .forEach(key -> writeRow(store, key, deletedPercent));
+            if (random.nextInt(3) == 0) {
+                writeRange(store, firstKey, writtenKeys);
+                commitNext(store);
+                acceptRewrittenVersions(store);
+            } else {
+                commitNext(store);
+            }
+            undoneKeys.clear();
             long releasedHorizon = store.getPosition().horizon() - 3;
             pinnedVersions.removeIf(pinned -> pinned.horizon() < releasedHorizon);
             random.ints(40, 0, KEY_COUNT)
@@ -219,6 +234,19 @@ class CompactionPropertyTest {
         checkRows(store);
     }
 
+    /** Upserts at once some neighboring keys that are not in {@code writtenKeys}, and adds them to it. */
+    private void writeRange(SliceStore store, int firstKey, Set<Integer> writtenKeys) {
+        int percent = random.nextBoolean() ? 100 : random.nextInt(100);
+        boolean hasLargeRows = random.nextBoolean();
+        List<byte[]> images = new ArrayList<>();
+        for (int key = firstKey; key < Math.min(KEY_COUNT, firstKey + 700); key++) {
+            if (random.nextInt(100) < percent && writtenKeys.add(key)) {
+                images.add(recordUpsert(store, key, hasLargeRows ? createNote() : "note " + random.nextLong()));
+            }
+        }
+        store.upsertDistinctRows(0, 0, images);
+    }
+
     private void writeRow(SliceStore store, int key, int deletedPercent) {
         Version stored = rows.get(key);
         if (random.nextInt(100) < deletedPercent) {
@@ -227,8 +255,20 @@ class CompactionPropertyTest {
         } else if (stored != null && random.nextInt(10) == 0) {
             store.upsertRow(0, createImage(key, "undone"));
             store.upsertRow(0, stored.image());
+            undoneKeys.add(key);
         } else {
             upsertRow(store, key, createNote());
+        }
+    }
+
+    /** An undone write leaves a new version with the old values if the batch has then packed its group again. */
+    private void acceptRewrittenVersions(SliceStore store) {
+        long horizon = store.getPosition().horizon();
+        for (int key : undoneKeys) {
+            if (store.getImages().getChangedHorizon(findAddress(store, key)) == horizon) {
+                rows.computeIfPresent(
+                        key, (_, stored) -> new Version(stored.image(), horizon, stored.createdHorizon()));
+            }
         }
     }
 
@@ -238,15 +278,20 @@ class CompactionPropertyTest {
     }
 
     private void upsertRow(SliceStore store, int key, String note) {
+        store.upsertRow(0, recordUpsert(store, key, note));
+    }
+
+    /** Updates {@link #rows}, and returns the image. */
+    private byte[] recordUpsert(SliceStore store, int key, String note) {
         long horizon = store.getPosition().horizon() + 1;
         byte[] image = createImage(key, note);
-        store.upsertRow(0, image);
         rows.merge(
                 key,
                 new Version(image, horizon, horizon),
                 (stored, _) -> Arrays.equals(stored.image(), image)
                         ? stored
                         : new Version(image, horizon, stored.createdHorizon()));
+        return image;
     }
 
     /** The initial value makes some packed rows too large for a block. */

@@ -139,9 +139,13 @@ class SliceStorePropertyTest {
 
     private static void recopyTable(Random random, RandomDatabase database, SliceStore sliceStore, int table) {
         List<byte[]> images = new ArrayList<>(database.getImages(table));
-        Collections.shuffle(images, random);
         sliceStore.replaceTable(table);
-        images.forEach(image -> sliceStore.upsertRow(table, image));
+        if (random.nextBoolean()) {
+            Collections.shuffle(images, random);
+            images.forEach(image -> sliceStore.upsertRow(table, image));
+        } else {
+            sliceStore.upsertDistinctRows(table, 0, images);
+        }
     }
 
     static ChangeSet commitNext(SliceStore sliceStore) {

@@ -1,38 +1,34 @@
 package dev.slicerelay.capture.feed;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import dev.slicerelay.capture.feed.RecordDecoder.ChangeRecord;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * Adds journal tuples to one batch, in order. Full blocks of tuples are decoded, and partitioned if the batch has spilled, on other
- * threads while the caller reads further. Not thread-safe.
+ * Adds journal tuples to one batch, in order. Full blocks of tuples are decoded, and added if the batch has spilled, on other threads
+ * while the caller reads further. Not thread-safe.
  */
-final class DecodingPipeline {
+final class DecodingPipeline implements Closeable {
     private static final int BLOCK_BYTES = 256 << 10;
-    private static final int MAX_PENDING_BYTES = 8 * BLOCK_BYTES;
+    private static final int MAX_PENDING_BYTES = 16 * BLOCK_BYTES;
 
     private final RecordDecoder decoder;
     private final JournalBatch batch;
-    private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
+    private final OrderedTasks<DecodedBlock> tasks;
     private List<JournalTuple> tuples = new ArrayList<>();
     private long tupleBytes;
-    private long pendingBytes;
+    private long blockCount;
 
-    /** Each record is either in {@code records} or in {@code partitionedImages}. */
-    private record DecodedBlock(
-            List<RecordDecoder.ChangeRecord> records, Int2ObjectMap<SpillFile.EncodedEntries> partitionedImages) {}
-
-    private record PendingBlock(CompletableFuture<DecodedBlock> decoded, long byteCount) {}
+    /** {@code records} are those that the batch still lacks. */
+    private record DecodedBlock(long order, List<ChangeRecord> records) {}
 
     DecodingPipeline(RecordDecoder decoder, JournalBatch batch) {
         this.decoder = decoder;
         this.batch = batch;
+        tasks = new OrderedTasks<>(
+                MAX_PENDING_BYTES, block -> batch.changes().addRecords(block.order, block.records), _ -> {});
     }
 
     void addTuple(JournalTuple tuple) throws IOException {
@@ -40,59 +36,42 @@ final class DecodingPipeline {
         tupleBytes += tuple.countBytes();
         if (tupleBytes >= BLOCK_BYTES) {
             submitBlock();
-            drainBlocks(MAX_PENDING_BYTES);
         }
     }
 
     /** Adds tuples to a batch that has spilled, on the caller's thread. Calls of this method may overlap. */
-    void addBlock(List<JournalTuple> block) throws IOException {
-        DecodedBlock decoded =
-                prepareBlock(decoder.copyDecoder().decodeTuples(block, batch.reads(), batch.keyUpdates()), true);
-        batch.changes().addPartitionedImages(decoded.partitionedImages());
+    void addBlock(long order, List<JournalTuple> block) throws IOException {
+        batch.changes().addRecords(order, decodeTuples(decoder.copyDecoder(), block));
     }
 
     void finishBatch() throws IOException {
-        drainBlocks(0);
-        addRecords(decoder.decodeTuples(tuples, batch.reads(), batch.keyUpdates()));
+        tasks.finishTasks();
+        batch.changes().addRecords(blockCount, decodeTuples(decoder, tuples));
         batch.changes().reduceCounts();
     }
 
-    private void submitBlock() {
+    private void submitBlock() throws IOException {
         List<JournalTuple> block = tuples;
-        RecordDecoder blockDecoder = decoder.copyDecoder();
-
+        long order = blockCount++;
         boolean isSpilled = batch.changes().isSpilled();
-        pendingBlocks.add(new PendingBlock(
-                CompletableFuture.supplyAsync(
-                        () -> prepareBlock(
-                                blockDecoder.decodeTuples(block, batch.reads(), batch.keyUpdates()), isSpilled),
-                        Thread::startVirtualThread),
-                tupleBytes));
-        pendingBytes += tupleBytes;
+        tasks.submitTask(tupleBytes, () -> {
+            if (isSpilled) {
+                addBlock(order, block);
+                return new DecodedBlock(order, List.of());
+            }
+            return new DecodedBlock(order, decodeTuples(decoder.copyDecoder(), block));
+        });
         tuples = new ArrayList<>();
         tupleBytes = 0;
     }
 
-    private DecodedBlock prepareBlock(List<RecordDecoder.ChangeRecord> records, boolean isSpilled) {
-        if (!isSpilled) {
-            return new DecodedBlock(records, Int2ObjectMaps.emptyMap());
-        }
-        return new DecodedBlock(List.of(), batch.changes().partitionImages(records));
+    private List<ChangeRecord> decodeTuples(RecordDecoder threadDecoder, List<JournalTuple> block) {
+        return threadDecoder.decodeTuples(block, batch.reads(), batch.keyUpdates());
     }
 
-    private void drainBlocks(long remainingBytes) throws IOException {
-        while (pendingBytes > remainingBytes) {
-            PendingBlock block = pendingBlocks.remove();
-            pendingBytes -= block.byteCount();
-            DecodedBlock decoded = block.decoded().join();
-            addRecords(decoded.records());
-            batch.changes().addPartitionedImages(decoded.partitionedImages());
-        }
-    }
-
-    private void addRecords(List<RecordDecoder.ChangeRecord> records) throws IOException {
-        for (RecordDecoder.ChangeRecord record : records) {
-            batch.changes().addRecord(record);
-        }
+    /** Waits for the blocks of an abandoned batch. */
+    @Override
+    public void close() throws IOException {
+        tasks.close();
     }
 }

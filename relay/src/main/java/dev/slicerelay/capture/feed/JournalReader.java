@@ -81,10 +81,10 @@ public final class JournalReader {
 
     private void scanBatch(Connection connection, Horizon start, JournalBatch batch, BatchConsumer consumer)
             throws SQLException, IOException {
-        try (NetChange changes = batch.changes()) {
+        try (NetChange changes = batch.changes();
+                DecodingPipeline pipeline = new DecodingPipeline(decoder, batch)) {
             changes.spillCounts();
-            new JournalScan(start, batch.horizon(), new DecodingPipeline(decoder, batch)::addBlock)
-                    .scanTuples(source, connection);
+            new JournalScan(start, batch.horizon(), pipeline::addBlock).scanTuples(source, connection);
             requireCoverage(connection, start.position(), batch.horizon().position());
             consumer.acceptBatch(batch);
         }
@@ -113,8 +113,8 @@ public final class JournalReader {
         Queue<JournalTuple> tuples = new ArrayDeque<>(prefix.tuples());
         for (int index = 1; index <= Math.min(batchCount, prefix.batchCount()); index++) {
             JournalBatch batch = createBatch(prefix.horizons().get(index));
-            try (NetChange _ = batch.changes()) {
-                DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
+            try (NetChange _ = batch.changes();
+                    DecodingPipeline pipeline = new DecodingPipeline(decoder, batch)) {
                 while (!tuples.isEmpty() && tuples.element().batchIndex() == index) {
                     pipeline.addTuple(tuples.remove());
                 }
@@ -174,13 +174,14 @@ public final class JournalReader {
             while (hasNextGroup() && groupBytes < MIN_GROUP_BYTES) {
                 JournalBatch batch = createBatch(horizons.get(++lastBatchIndex));
                 openBatches.add(batch);
-                DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
-                while (nextTuple != null && nextTuple.batchIndex() == lastBatchIndex) {
-                    groupBytes += nextTuple.countBytes();
-                    pipeline.addTuple(nextTuple);
-                    nextTuple = tuples.readTuple();
+                try (DecodingPipeline pipeline = new DecodingPipeline(decoder, batch)) {
+                    while (nextTuple != null && nextTuple.batchIndex() == lastBatchIndex) {
+                        groupBytes += nextTuple.countBytes();
+                        pipeline.addTuple(nextTuple);
+                        nextTuple = tuples.readTuple();
+                    }
+                    pipeline.finishBatch();
                 }
-                pipeline.finishBatch();
             }
             requireCompleteGroup(
                     horizons.get(firstIndex).position(),

@@ -17,7 +17,7 @@ import java.util.Optional;
  * all records of a transaction have the same key (journal/feed-pipelining.md).
  */
 final class JournalScan {
-    private static final int PAGES_PER_RANGE = 512;
+    private static final int PAGES_PER_RANGE = 256;
     private static final int BLOCK_BYTES = 256 << 10;
 
     /** Prevents a rewrite, which would move records between ranges. Relays never wait for a lock to truncate a segment. */
@@ -30,7 +30,8 @@ final class JournalScan {
     /** Called by several threads at once. */
     @FunctionalInterface
     interface BlockConsumer {
-        void acceptTuples(List<JournalTuple> tuples) throws IOException;
+        /** {@code order} ascends with the position in the journal. */
+        void acceptTuples(long order, List<JournalTuple> tuples) throws IOException;
     }
 
     private record PageRange(int segment, long firstPage) {}
@@ -87,7 +88,7 @@ final class JournalScan {
                         earlier.snapshot(),
                         later.snapshot()));
         try {
-            consumeTuples(tuples);
+            consumeTuples(((long) range.segment() << Integer.SIZE) + range.firstPage(), tuples);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
@@ -98,7 +99,7 @@ final class JournalScan {
         }
     }
 
-    private void consumeTuples(JournalStream tuples) throws SQLException, IOException {
+    private void consumeTuples(long order, JournalStream tuples) throws SQLException, IOException {
         JournalTuple tuple = tuples.readTuple();
         while (tuple != null) {
             List<JournalTuple> block = new ArrayList<>();
@@ -106,7 +107,7 @@ final class JournalScan {
                 block.add(tuple);
                 byteCount += tuple.countBytes();
             }
-            consumer.acceptTuples(block);
+            consumer.acceptTuples(order, block);
         }
     }
 }

@@ -17,14 +17,10 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +31,14 @@ import org.jspecify.annotations.Nullable;
  * before the update that fired it. So each new image counts +1 and each old image -1. Intermediate versions cancel, which
  * leaves for each key at most the version before the batch (negative) and the version after it (positive).
  *
- * <p>Past the memory limit, the counts and all further images are partitioned into files by key, and each file is then reduced by
- * itself, several at a time. Not thread-safe.
+ * <p>Past the memory limit, further records go to a {@link RecordLog}. The counts and the images of the keys with several records
+ * are partitioned into files by key, and each file is then reduced by itself, several at a time. Not thread-safe.
  */
 final class NetChange implements Closeable {
     private static final int PARTITION_BITS = 8;
     private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
     private static final int MAX_DEPTH = 3;
-    private static final int MAX_PENDING_PARTITION_COUNT = 8;
+
     private static final int KEY_RANGE_BITS = 12;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
@@ -64,16 +60,12 @@ final class NetChange implements Closeable {
     private final List<MultisetChange> multisetChanges = new ArrayList<>();
     private long memoryBytes;
 
+    /** Only the whole batch has one, from when it has spilled. */
+    private @Nullable RecordLog recordLog;
+
     /** In a table with a synthetic key, an image with a positive {@code count} of copies, or a key with a negative one. */
     @SuppressWarnings("ArrayRecordComponent")
     private record MultisetChange(int table, byte[] bytes, int count) {}
-
-    @FunctionalInterface
-    private interface PartitionConsumer {
-        void acceptPartition(NetChange reduced) throws IOException;
-    }
-
-    private record PendingPartition(CompletableFuture<NetChange> reduced, long byteCount) {}
 
     NetChange(List<Table> tables, Path spillDirectory, long memoryLimit) {
         this(tables, spillDirectory, memoryLimit, 0);
@@ -86,12 +78,25 @@ final class NetChange implements Closeable {
         this.depth = depth;
     }
 
-    void addRecord(RecordDecoder.ChangeRecord record) throws IOException {
-        if (record.oldImage() != null) {
-            addImage(record.leaf(), record.oldImage(), getOldImageCount(record));
+    /**
+     * Adds records. If the batch {@link #isSpilled}, calls may overlap.
+     *
+     * @param order the position of the records in the journal, which affects only speed
+     */
+    void addRecords(long order, List<RecordDecoder.ChangeRecord> records) throws IOException {
+        int index = 0;
+        for (; index < records.size() && recordLog == null; index++) {
+            RecordDecoder.ChangeRecord record = records.get(index);
+            if (record.oldImage() != null) {
+                countImage(record.leaf(), record.oldImage(), getOldImageCount(record));
+            }
+            if (record.newImage() != null) {
+                countImage(record.leaf(), record.newImage(), 1);
+            }
+            spillIfFull();
         }
-        if (record.newImage() != null) {
-            addImage(record.leaf(), record.newImage(), 1);
+        if (recordLog != null) {
+            recordLog.addRecords(order, records.subList(index, records.size()));
         }
     }
 
@@ -99,11 +104,17 @@ final class NetChange implements Closeable {
         return record.freesKey() && !tables.get(record.leaf()).hasSyntheticKey() ? FREED_KEY_COUNT - 1 : -1;
     }
 
+    /** Adds an entry of a {@link SpillFile}. */
     void addImage(int table, byte[] image, int count) throws IOException {
         if (isSpilled()) {
             spillEntry(table, image, count);
-            return;
+        } else {
+            countImage(table, image, count);
+            spillIfFull();
         }
+    }
+
+    private void countImage(int table, byte[] image, int count) {
         TableBytes row = new TableBytes(table, image);
         int previousCount = counts.addTo(row, count);
         if (previousCount == 0) {
@@ -112,6 +123,9 @@ final class NetChange implements Closeable {
             counts.removeInt(row);
             memoryBytes -= image.length + ENTRY_OVERHEAD_BYTES;
         }
+    }
+
+    private void spillIfFull() throws IOException {
         if (memoryBytes > memoryLimit && depth < MAX_DEPTH) {
             spillCounts();
         }
@@ -121,8 +135,8 @@ final class NetChange implements Closeable {
         return !partitions.isEmpty();
     }
 
-    /** Encodes the images of {@code records} for {@link #addPartitionedImages}. Any thread may call it. */
-    Int2ObjectMap<SpillFile.EncodedEntries> partitionImages(List<RecordDecoder.ChangeRecord> records) {
+    /** Any thread may call it. */
+    private void partitionImages(List<RecordDecoder.ChangeRecord> records) throws IOException {
         Int2ObjectMap<SpillFile.EncodedEntries> entries = new Int2ObjectOpenHashMap<>();
         Int2ObjectMap<RowReader> ownReaders = new Int2ObjectOpenHashMap<>();
         for (RecordDecoder.ChangeRecord record : records) {
@@ -136,11 +150,7 @@ final class NetChange implements Closeable {
                 }
             }
         }
-        return entries;
-    }
 
-    /** Adds a result of {@link #partitionImages}, which must be empty unless {@link #isSpilled}. Calls may overlap. */
-    void addPartitionedImages(Int2ObjectMap<SpillFile.EncodedEntries> entries) throws IOException {
         for (Int2ObjectMap.Entry<SpillFile.EncodedEntries> entry : entries.int2ObjectEntrySet()) {
             partitions.get(entry.getIntKey()).appendEntries(entry.getValue());
         }
@@ -169,7 +179,15 @@ final class NetChange implements Closeable {
                 sink.deleteRow(relation.table(), relation.getPartition(), change.bytes);
             }
         }
+        if (recordLog != null) {
+            recordLog.emitUpserts(sink, relations);
+            recordLog.reduceDeletes();
+        }
         emitPartitions(reduced -> reduced.emitChanges(sink, relations, triggerCounts));
+        if (recordLog != null) {
+            // A row that moves to another partition is upserted first, and so stays the same row.
+            recordLog.emitDeletes(sink, relations);
+        }
     }
 
     private static void emitDeletes(List<TableBytes> keys, RowSink sink, List<LeafRelation> relations) {
@@ -180,48 +198,27 @@ final class NetChange implements Closeable {
     }
 
     /** Other threads reduce the following partitions meanwhile, as far as they fit in the memory limit together. */
-    private void emitPartitions(PartitionConsumer consumer) throws IOException {
-        Queue<PendingPartition> pending = new ArrayDeque<>();
-        try {
+    private void emitPartitions(OrderedTasks.ResultConsumer<NetChange> consumer) throws IOException {
+        try (OrderedTasks<NetChange> tasks = new OrderedTasks<>(
+                memoryLimit,
+                reduced -> {
+                    try (reduced) {
+                        consumer.acceptResult(reduced);
+                    }
+                },
+                NetChange::close)) {
             for (SpillFile partition : partitions) {
-                long byteCount = partition.getByteCount() + partition.getEntryCount() * ENTRY_OVERHEAD_BYTES;
-                while (pending.size() == MAX_PENDING_PARTITION_COUNT
-                        || (!pending.isEmpty()
-                                && pending.stream()
-                                                        .mapToLong(PendingPartition::byteCount)
-                                                        .sum()
-                                                + byteCount
-                                        > memoryLimit)) {
-                    emitPartition(pending.remove(), consumer);
-                }
-                pending.add(new PendingPartition(
-                        CompletableFuture.supplyAsync(() -> reducePartition(partition), Thread::startVirtualThread),
-                        byteCount));
-            }
-            while (!pending.isEmpty()) {
-                emitPartition(pending.remove(), consumer);
-            }
-        } finally {
-            for (PendingPartition abandoned : pending) {
-                if (abandoned.reduced().handle((_, failure) -> failure == null).join()) {
-                    abandoned.reduced().join().close();
+                if (partition.getEntryCount() > 0) {
+                    tasks.submitTask(
+                            partition.getByteCount() + partition.getEntryCount() * ENTRY_OVERHEAD_BYTES,
+                            () -> reducePartition(partition));
                 }
             }
+            tasks.finishTasks();
         }
     }
 
-    private static void emitPartition(PendingPartition partition, PartitionConsumer consumer) throws IOException {
-        try (NetChange reduced = partition.reduced().join()) {
-            consumer.acceptPartition(reduced);
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof IOException cause) {
-                throw cause;
-            }
-            throw e;
-        }
-    }
-
-    private NetChange reducePartition(SpillFile partition) {
+    private NetChange reducePartition(SpillFile partition) throws IOException {
         NetChange reduced = new NetChange(tables, spillDirectory, memoryLimit, depth + 1);
         try (partition) {
             reduced.counts.ensureCapacity(
@@ -235,7 +232,7 @@ final class NetChange implements Closeable {
             } catch (IOException closeFailure) {
                 e.addSuppressed(closeFailure);
             }
-            throw new CompletionException(e);
+            throw e;
         }
     }
 
@@ -278,8 +275,15 @@ final class NetChange implements Closeable {
         while (partitions.size() < PARTITION_COUNT) {
             partitions.add(new SpillFile(spillDirectory));
         }
+        if (depth == 0) {
+            recordLog = new RecordLog(tables, spillDirectory, memoryLimit, this::partitionImages);
+        }
         for (Object2IntMap.Entry<TableBytes> entry : counts.object2IntEntrySet()) {
-            spillEntry(entry.getKey().table, entry.getKey().bytes, entry.getIntValue());
+            TableBytes row = entry.getKey();
+            spillEntry(row.table, row.bytes, entry.getIntValue());
+            if (recordLog != null) {
+                recordLog.addReducedKey(row.table, wrapImage(readers, row.table, row.bytes));
+            }
         }
         counts.clear();
     }
@@ -313,8 +317,10 @@ final class NetChange implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (SpillFile partition : partitions) {
-            partition.close();
+        try (RecordLog _ = recordLog) {
+            for (SpillFile partition : partitions) {
+                partition.close();
+            }
         }
     }
 

@@ -1,15 +1,11 @@
 package dev.slicerelay.store.rows;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.store.blocks.PackedBlock;
-import dev.slicerelay.store.blocks.PackedBlockWriter;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.rows.LogAppender.Frame;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -141,34 +137,10 @@ final class CompactionJob implements Runnable {
                                         == part.get(start).layout.owner()) {
                             end++;
                         }
-                        encodeBlocks(part.subList(start, end));
+                        GroupRewrite.writeBlocks(part.subList(start, end), log, view, rewrites);
                         start = end;
                     }
-                    List<GroupRewrite> encoded = part.stream()
-                            .filter(rewrite -> rewrite.bytes != null)
-                            .toList();
-                    // One appender suffices, and more would leave more open segments.
-                    synchronized (rewrites) {
-                        Iterator<Frame> frames = log.writeFrames(
-                                        true,
-                                        encoded.stream()
-                                                .map(rewrite -> requireNonNull(rewrite.bytes))
-                                                .toList())
-                                .iterator();
-                        for (GroupRewrite rewrite : encoded) {
-                            rewrite.block = frames.next();
-                            rewrite.bytes = null;
-                        }
-                    }
                 });
-    }
-
-    private void encodeBlocks(List<GroupRewrite> tableRewrites) {
-        PackedBlockWriter writer = new PackedBlockWriter(log.formats.chooseFormat(
-                tableRewrites.getFirst().layout,
-                tableRewrites.size() * PackedBlock.MAX_ROW_COUNT,
-                tableRewrites.stream().flatMap(rewrite -> rewrite.readImages(view))));
-        tableRewrites.forEach(rewrite -> rewrite.encodeBlock(log, view, writer));
     }
 
     private void copyFrames(boolean areBlocks) {

@@ -26,7 +26,7 @@ public final class KeyIndex {
     public static final int NOT_FOUND = -1;
 
     private static final long HAS_ROW = RowLocations.HAS_ROW;
-    private static final long KEY_ONLY = 1L << 62;
+    private static final long KEY_ONLY = RowLocations.KEY_ONLY;
     private static final long QUEUED = 1L << 61;
     /** The id was retired again while queued, so its queue entry has too early a horizon. */
     private static final long REQUEUE = 1L << 60;
@@ -217,8 +217,24 @@ public final class KeyIndex {
         locations.setEntry(id, (entry & (QUEUED | REQUEUE)) | HAS_ROW | address);
     }
 
-    /** Returns a row to the version that it had at the start of the batch. */
+    /**
+     * As {@link #writeImage} for distinct rows. Where many consecutive ones are in one group, it packs that group at once, on all
+     * processors. That changes the addresses of the group's other rows too.
+     */
+    public void writeImages(List<RowWrite> writes) {
+        new GroupWriter(this, log).writeRows(writes);
+    }
+
+    void countNewRows(int count) {
+        rowCount.getAndAdd(count);
+    }
+
+    /** Returns a row to the version that it had at the start of the batch, unless the batch has replaced that version's block. */
     public void restoreAddress(int id, long address) {
+        if (Addresses.isInBlock(address)
+                && Addresses.getBlockAddress(address) != locations.getBlockAddress(id >> PackedBlock.GROUP_SHIFT)) {
+            return;
+        }
         if (RowLocations.isRecord(address)) {
             log.addLiveFrame(log.getFrame(address));
         }
@@ -303,13 +319,17 @@ public final class KeyIndex {
 
     void addRewrite(List<GroupRewrite> rewrites, int group) {
         if (table != null) {
-            long[] addresses = new long[PackedBlock.MAX_ROW_COUNT];
-            Arrays.setAll(addresses, offset -> {
-                long entry = locations.getEntry((group << PackedBlock.GROUP_SHIFT) + offset);
-                return (entry & KEY_ONLY) != 0 ? 0 : entry & ADDRESS_MASK;
-            });
-            rewrites.add(new GroupRewrite(getLayout(), group, addresses));
+            rewrites.add(createRewrite(group));
         }
+    }
+
+    /** Several threads may call it while none writes. */
+    GroupRewrite createRewrite(int group) {
+        int[] ids = new int[PackedBlock.MAX_ROW_COUNT];
+        Arrays.setAll(ids, offset -> (group << PackedBlock.GROUP_SHIFT) + offset);
+        long[] entries = new long[ids.length];
+        locations.copyEntries(ids, ids.length, entries);
+        return new GroupRewrite(getLayout(), group, locations.getBlockAddress(group), entries);
     }
 
     /** Must precede a checkpoint. */

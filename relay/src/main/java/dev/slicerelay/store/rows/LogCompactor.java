@@ -127,7 +127,7 @@ public final class LogCompactor implements AutoCloseable {
             for (GroupRewrite rewrite : finished.rewrites) {
                 KeyIndex index = indexesByOwner.get(rewrite.layout.owner());
                 if (index != null) {
-                    rewrite.installBlock(index.locations);
+                    boolean _ = rewrite.tryInstallBlock(index.locations);
                 }
             }
             finished.moves.forEach(this::installCopy);

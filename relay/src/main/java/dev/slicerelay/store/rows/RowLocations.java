@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowLocations {
     static final long HAS_ROW = 1L << 63;
+    static final long KEY_ONLY = 1L << 62;
     static final long ADDRESS_MASK = (1L << 60) - 1;
 
     /** A group is packed again when this many of its rows have left its block or are new. */
-    private static final int STALE_ROW_COUNT = 8;
+    static final int STALE_ROW_COUNT = 8;
 
     /** The address, in a list, of a version in the group's block. */
     private static final long IN_BLOCK = Addresses.BLOCK_FLAG;
@@ -236,7 +237,7 @@ final class RowLocations {
         return getLong(group, BLOCK_ADDRESS);
     }
 
-    /** Gives a group without rows its first block. Other ids of the group may have records. */
+    /** Sets the block of a group in which no listed id refers to a block. */
     void loadBlock(int group, Frame block, long presentRows) {
         setLong(group, PRESENT_ROWS, presentRows);
         replaceBlock(group, block);
@@ -275,9 +276,17 @@ final class RowLocations {
      * replaced one then, and no row has entered the replaced one since. A row that has changed meanwhile stays listed.
      *
      * @param block null if no row was packed
+     * @param writtenRows the rows whose version in the new block is a new one
      * @param packedRecords by offset in the group, the record that the new block replaces, or null
      */
-    void installBlock(int group, @Nullable Frame block, long presentRows, @Nullable Frame[] packedRecords) {
+    void installBlock(
+            int group, @Nullable Frame block, long presentRows, long writtenRows, @Nullable Frame[] packedRecords) {
+        if (block != null
+                && getLong(group, LISTED_ROWS) == 0
+                && presentRows == (getLong(group, PRESENT_ROWS) | writtenRows)) {
+            loadBlock(group, block, presentRows);
+            return;
+        }
         long[] entries = new long[MAX_ROW_COUNT];
         boolean isUsed = false;
         for (int offset = 0; offset < MAX_ROW_COUNT; offset++) {
@@ -286,6 +295,9 @@ final class RowLocations {
             if (record != null && record.address() == (entry & ADDRESS_MASK)) {
                 log.discardFrame(record);
                 entry |= IN_BLOCK;
+            }
+            if (((writtenRows >>> offset) & 1) != 0) {
+                entry = (entry & ~KEY_ONLY) | HAS_ROW | IN_BLOCK;
             }
             entries[offset] = toListedEntry(entry);
             isUsed |= Addresses.isInBlock(entry);

@@ -141,7 +141,7 @@ class JournalTest {
                     .horizons();
             assertThat(JournalScan.findLargeBatch(open, horizons)).contains(2);
             AtomicInteger tupleCount = new AtomicInteger();
-            new JournalScan(horizons.get(1), horizons.get(2), tuples -> tupleCount.addAndGet(tuples.size()))
+            new JournalScan(horizons.get(1), horizons.get(2), (_, tuples) -> tupleCount.addAndGet(tuples.size()))
                     .scanTuples(feed.source, open);
             assertThat(tupleCount).hasValue(19_999 + 19_997);
 

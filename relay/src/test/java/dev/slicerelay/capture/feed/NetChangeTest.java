@@ -76,12 +76,8 @@ class NetChangeTest {
         Collections.shuffle(records, random);
         CallList sink = new CallList();
         try (NetChange change = new NetChange(SCHEMA.tables(), directory, memoryLimit)) {
-            for (ChangeRecord record : records) {
-                if (change.isSpilled() && random.nextBoolean()) {
-                    change.addPartitionedImages(change.partitionImages(List.of(record)));
-                } else {
-                    change.addRecord(record);
-                }
+            for (int start = 0; start < records.size(); start += 100) {
+                change.addRecords(random.nextInt(5), records.subList(start, Math.min(records.size(), start + 100)));
             }
             change.emitChanges(sink, List.of(new LeafRelation(0, 1, 1)), _ -> 1);
         }
