@@ -50,6 +50,7 @@ public final class AssignedStore extends TableStore {
     /** Starts the state in a checkpoint, where a {@link SliceStore} has the id of its definition. */
     private static final long STATE_MARKER = 0x32_65_67_64_65L;
 
+    private static final int SCANNED_ROWS_PER_TASK = 1 << 18;
     private static final int EDITED_ROWS_PER_GROUP = 1 << 17;
     private static final int LOADED_ROWS_PER_PACKING = 1 << 20;
 
@@ -332,9 +333,12 @@ public final class AssignedStore extends TableStore {
             if (slots.cardinality() > MAX_SCANNED_SLOT_COUNT) {
                 rows.add(0L, target.getRowLimit());
             } else {
-                slots.stream()
-                        .forEach(slot -> new SliceScan(target.rows, getSets(), slot, -1, (row, _) -> rows.add(row))
-                                .scanRows(0, target.getRowLimit()));
+                ParallelTasks.runTasks(Math.ceilDiv(target.getRowLimit(), SCANNED_ROWS_PER_TASK), task -> {
+                    RoaringBitmap found = findRows(target, slots, task * SCANNED_ROWS_PER_TASK);
+                    synchronized (rows) {
+                        rows.or(found);
+                    }
+                });
             }
             int[] buffer = new int[Math.min(rows.getCardinality(), EDITED_ROWS_PER_GROUP)];
             for (BatchIterator batches = rows.getBatchIterator(); batches.hasNext(); ) {
@@ -342,6 +346,15 @@ public final class AssignedStore extends TableStore {
                 assigner.editSets(tables, table, group, RowEdits.repeatEdit(removal, group.length));
             }
         }
+    }
+
+    private RoaringBitmap findRows(TableGraph target, BitSet slots, int fromRow) {
+        RoaringBitmap rows = new RoaringBitmap();
+        int toRow = fromRow + Math.min(SCANNED_ROWS_PER_TASK, target.getRowLimit() - fromRow);
+        slots.stream()
+                .forEach(slot -> new SliceScan(target.rows, getSets(), slot, -1, (row, _) -> rows.add(row))
+                        .scanRows(fromRow, toRow));
+        return rows;
     }
 
     /** Returns the last horizon at which an office left whose rows may still be in the files, or 0. */

@@ -1,5 +1,10 @@
 package dev.slicerelay.edge;
 
+import java.util.Map;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -53,6 +58,12 @@ final class FeedProducer implements AutoCloseable {
 
     /** An edge that has allocated this many more slots than twice its offices is rebuilt, which makes its sets small again. */
     private static final int MAX_SPARE_SLOT_COUNT = 4096;
+
+    /** A new office's admission waits this long for its rows. After that, the edge is confirmed again, and turns it away meanwhile. */
+    private static final long JOIN_CONFIRMATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A {@link JoinScan} yields to the batches, so an edge that never catches up would never finish it. */
+    private static final long JOIN_SCAN_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final String edgeName;
     private final StoreReplica<?> replica;
@@ -181,6 +192,9 @@ final class FeedProducer implements AutoCloseable {
     /** What the edge has committed. */
     private record EdgeState(Position position, long schemaHash, Scope scope) {}
 
+    /** Offices that are joining, and the members and the parent's slots for which no other change of the scope is due. */
+    private record Join(JoinScan scan, long startNanos, EdgeOffices members, Map<String, Integer> parentSlots) {}
+
     /** The updates under one schema of the parent. */
     private final class SchemaStream implements AutoCloseable {
         private final ParentStore parent;
@@ -194,6 +208,7 @@ final class FeedProducer implements AutoCloseable {
 
         private @Nullable Update update;
         private @Nullable KeyChangeFilter keyChanges;
+        private @Nullable Join join;
         private boolean hasCheckedSlots;
 
         /** {@code mayFollow} is false if the edge may have a part of an update, which only a state transfer discards. */
@@ -283,13 +298,18 @@ final class FeedProducer implements AutoCloseable {
             DeliveryPolicy latest = parent.findPolicy(Long.MAX_VALUE);
             DeliveryPolicy policy = parent.findPolicy(edge.position().horizon());
             Scope scope = edge.scope();
-            if (policy == null || !hasCurrentOffices(scope)) {
-                throw new ParentStore.ObsoleteUpdateException("the edge's offices have changed");
+            if (policy == null || !tryFollowOffices(scope)) {
+                releaseUpdate();
+                return true;
             }
             latestPolicy = latest;
             if (!policy.equals(sentPolicy)) {
                 sentPolicy = policy;
                 addRecord(new FeedRecord.Policy(scope.restrictPolicy(policy), false));
+            }
+            if (join != null) {
+                continueJoin(join, start, next);
+                return true;
             }
             confirmPolls();
             if (next != null && !trySkipBatches(start.getBatch(), policy)) {
@@ -298,12 +318,46 @@ final class FeedProducer implements AutoCloseable {
             return next != null;
         }
 
-        /** An office that has left and returned since the edge's position is no longer the edge's, and joins like a new one. */
-        private boolean hasCurrentOffices(Scope scope) {
+        /** The head is not sent, because the transfer that ends the join needs a later horizon than the edge's. */
+        private void continueJoin(Join current, BatchWindow.Pin start, @Nullable Batch next) {
+            if (nanoClock.getAsLong() - current.startNanos() > JOIN_CONFIRMATION_DELAY_NANOS) {
+                confirmPolls();
+            }
+            if (next != null && next.getNext() != null) {
+                update = new BatchUpdate(parent, edge.scope(), start, next, helpers);
+            } else if (!current.scan().isFinished()) {
+                current.scan().runStep();
+                stepBytes += MAX_STEP_BYTES / 4;
+            }
+        }
+
+        /**
+         * Returns false if a state transfer is due. It starts a {@link Join} if offices have only been added. One that has left and returned since the
+         * edge's position is no longer the edge's, and joins like a new one.
+         */
+        @SuppressWarnings("ReferenceEquality") // Both are replaced when they change.
+        private boolean tryFollowOffices(Scope scope) {
             long headHorizon = parent.getLedger().getHead().horizon();
             EdgeOffices members = offices.get();
-            return scope.matchesOffices(members.listIdsAt(edge.position().horizon()))
-                    && scope.matchesOffices(members.listIdsAt(headHorizon));
+            Map<String, Integer> parentSlots = parent.getStore().getOfficeSlots();
+            Join current = join;
+            if (current != null && current.members() == members && current.parentSlots() == parentSlots) {
+                return !current.scan().isFinished()
+                        && nanoClock.getAsLong() - current.startNanos() < JOIN_SCAN_TIMEOUT_NANOS;
+            }
+            Set<String> ids = members.listIdsAt(headHorizon);
+            if (!scope.retainOffices(members.listIdsAt(edge.position().horizon()), new BitSet())
+                    .equals(scope)) {
+                return false;
+            } else if (current == null && scope.matchesOffices(ids)) {
+                return true;
+            }
+            Set<String> addedIds = new HashSet<>(ids);
+            addedIds.removeAll(scope.getOffices().getAllSlots().keySet());
+            join = current == null
+                    ? new Join(new JoinScan(parent, addedIds), nanoClock.getAsLong(), members, parentSlots)
+                    : new Join(current.scan(), current.startNanos(), members, parentSlots);
+            return true;
         }
 
         /** Sends the batches after {@code start} that have {@code policy} and do not concern the edge, or returns false if there is none. */
@@ -362,11 +416,17 @@ final class FeedProducer implements AutoCloseable {
             StateTransfer transfer =
                     new StateTransfer(parent, () -> offices.get(), from.scope(), from.position(), lostKeys);
             update = transfer;
-            if (!transfer.tryStart()) {
-                close();
+            boolean isStarted;
+            try (JoinScan scan = join == null ? null : join.scan()) {
+                join = null;
+                isStarted = transfer.tryStart(scan);
+            }
+            if (!isStarted) {
+                releaseUpdate();
                 return false;
             }
             edge = from;
+            hasCheckedSlots = false;
             boolean sendsSchema = from.position().equals(Position.NONE)
                     || from.schemaHash() != schemaHash
                     || !transfer.getReplacedTables().isEmpty();
@@ -417,7 +477,7 @@ final class FeedProducer implements AutoCloseable {
             edge = new EdgeState(target, schemaHash, scope);
             lostKeys.onCommit(target);
             BatchWindow.Pin next = parent.getLedger().pinHorizon(target.horizon());
-            close();
+            releaseUpdate();
             pin = next;
         }
 
@@ -460,14 +520,20 @@ final class FeedProducer implements AutoCloseable {
         }
 
         /** Releases the update and the pin. The stream stays usable, and continues with a state transfer. */
-        @Override
-        public void close() {
+        private void releaseUpdate() {
             try (rows;
                     Update _ = update;
                     BatchWindow.Pin _ = pin) {
                 update = null;
                 keyChanges = null;
                 pin = null;
+            }
+        }
+
+        @Override
+        public void close() {
+            try (JoinScan _ = join == null ? null : join.scan()) {
+                releaseUpdate();
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.slicerelay.edge;
 
+import java.util.BitSet;
+
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The store that a parent reads for an edge, under one schema. Thread-safe. */
 record ParentStore(StoreReplica.Published<?> published) {
+    /** Up to this many offices are scanned one by one, which skips most pages and reads no other office's sets. */
+    static final int MAX_SINGLY_SCANNED_COUNT = 8;
+
     /** The store has changed its schema, or no longer has the changes that an update needs. The update starts again. */
     static final class ObsoleteUpdateException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -74,6 +79,19 @@ record ParentStore(StoreReplica.Published<?> published) {
             reader.run();
         } finally {
             published.readLock().unlock();
+        }
+    }
+
+    /**
+     * Visits the rows of the offices with {@code slots}, which are in {@code scope}, as {@link Slices#scanRows} does. It may repeat a row, and
+     * visits others too beyond {@link #MAX_SINGLY_SCANNED_COUNT} offices. Only for {@link #readHead}.
+     */
+    void scanRange(
+            Scope scope, BitSet slots, int table, int fromRow, int toRow, long changedAfter, Slices.RowConsumer consumer) {
+        if (slots.cardinality() <= MAX_SINGLY_SCANNED_COUNT) {
+            slots.stream().forEach(slot -> getStore().scanRows(table, fromRow, toRow, slot, changedAfter, consumer));
+        } else {
+            getStore().scanSets(table, fromRow, toRow, scope.getProjection()::mayHaveTargets, changedAfter, consumer);
         }
     }
 

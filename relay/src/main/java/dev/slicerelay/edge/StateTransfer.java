@@ -40,9 +40,6 @@ import org.roaringbitmap.RoaringBitmap;
 final class StateTransfer implements Update {
     private static final int RANGE_ROW_COUNT = SliceView.RANGE_ROW_COUNT;
 
-    /** Up to this many offices are scanned one by one, which skips most pages and reads no other office's sets. */
-    private static final int MAX_SINGLY_SCANNED_COUNT = 8;
-
     private final ParentStore parent;
     private final Supplier<EdgeOffices> offices;
     private final Position from;
@@ -67,6 +64,11 @@ final class StateTransfer implements Update {
         final SlotEdits.Form form;
         final long changedAfter;
         final boolean isLoad;
+
+        /** Has the rows to add, unless it is null. */
+        @Nullable
+        JoinScan knownRows;
+
         int table;
         int nextRow;
 
@@ -94,20 +96,38 @@ final class StateTransfer implements Update {
         allTables.set(0, parent.getSchema().tables().size());
         replacedTables =
                 from.equals(Position.NONE) ? allTables : parent.getLedger().findTablesToCompare(from);
-        pin = parent.getLedger().pinHead();
+        BatchWindow.Pin start = from.equals(Position.NONE) || !replacedTables.isEmpty()
+                ? null
+                : parent.getLedger().pinHorizon(from.horizon());
+        pin = start != null ? start : parent.getLedger().pinHead();
     }
 
-    /** Finds what has changed since the edge's position, or returns false if the membership log does not reach back that far. */
-    boolean tryStart() {
+    /**
+     * Finds what has changed since the edge's position, or returns false if neither the batches nor the membership log reach back that far. The
+     * offices of a finished {@code joinScan} need no other scan.
+     */
+    boolean tryStart(@Nullable JoinScan joinScan) {
         BitSet keptTables = (BitSet) allTables.clone();
         keptTables.andNot(replacedTables);
-        if (!from.equals(Position.NONE) && !tryAddHistory(from.horizon(), keptTables)) {
+        boolean needsHistory = !from.equals(Position.NONE) && from.horizon() < pin.getPosition().horizon();
+        if (needsHistory && !tryAddHistory(from.horizon(), keptTables)) {
             return false;
         }
+        followBatches();
         parent.readHead(() -> {
             followBatches();
             BitSet joinedTargets = addOffices();
             scans.add(new Scan(replacedTables, scope.getMapping().getTargets(), -1, from.equals(Position.NONE)));
+            if (joinScan != null && joinScan.tryComplete()) {
+                BitSet knownTargets = new BitSet();
+                joinScan.getSlots().stream()
+                        .map(scope.getMapping()::findTarget)
+                        .filter(target -> target != SlotMapping.UNMAPPED && joinedTargets.get(target))
+                        .forEach(knownTargets::set);
+                joinedTargets.andNot(knownTargets);
+                scans.add(new Scan(keptTables, knownTargets, -1, false));
+                scans.getLast().knownRows = joinScan;
+            }
             scans.add(new Scan(keptTables, joinedTargets, -1, false));
         });
         pin.suspend();
@@ -208,6 +228,9 @@ final class StateTransfer implements Update {
         } else if (scan.nextRow >= parent.getStore().getRowLimit(scan.table)) {
             scan.table = scan.tables.nextSetBit(scan.table + 1);
             scan.nextRow = 0;
+        } else if (scan.knownRows != null) {
+            scan.rangeRows.or(scan.knownRows.getRows(scan.table));
+            scan.nextRow = Integer.MAX_VALUE;
         } else if (scan.changedAfter >= 0) {
             scanRange(scan, (row, address) -> {
                 versions.add(row);
@@ -223,20 +246,7 @@ final class StateTransfer implements Update {
         int fromRow = scan.nextRow;
         int toRow = fromRow + Math.min(RANGE_ROW_COUNT, Integer.MAX_VALUE - fromRow);
         scan.nextRow = toRow;
-        if (scan.targets.cardinality() <= MAX_SINGLY_SCANNED_COUNT) {
-            for (int slot : listSingleSlots(scan)) {
-                parent.getStore().scanRows(scan.table, fromRow, toRow, slot, scan.changedAfter, consumer);
-            }
-        } else {
-            parent.getStore()
-                    .scanSets(
-                            scan.table,
-                            fromRow,
-                            toRow,
-                            scope.getProjection()::mayHaveTargets,
-                            scan.changedAfter,
-                            consumer);
-        }
+        parent.scanRange(scope, listSlots(scan), scan.table, fromRow, toRow, scan.changedAfter, consumer);
     }
 
     private void markChangedVersions(Scan scan, LongArrayList versions) {
@@ -256,7 +266,9 @@ final class StateTransfer implements Update {
         int[] ids = scan.rangeRows.limit(ChunkCodec.MAX_ROW_COUNT).toArray();
         int[] sets = parent.readSets(ids.length, _ -> scan.table, index -> ids[index]);
         SetEncoder encoder = new SetEncoder(scope, queue.openList(scan.form));
-        int[] singleSlots = listSingleSlots(scan);
+        BitSet slots = listSlots(scan);
+        int[] singleSlots =
+                slots.cardinality() > ParentStore.MAX_SINGLY_SCANNED_COUNT ? new int[0] : slots.stream().toArray();
         long[] settledTargets = findSettledTargets(scan.table);
         int edit = 0;
         RowKind kind = null;
@@ -303,14 +315,17 @@ final class StateTransfer implements Update {
         return common != 0;
     }
 
-    /** Returns the parent's slots of the offices of {@code scan} if it scans for each one, and otherwise none. */
-    private int[] listSingleSlots(Scan scan) {
+    /** Returns the parent's slots of those offices of {@code scan} that are still in the scope. */
+    private BitSet listSlots(Scan scan) {
         SlotMapping mapping = scope.getMapping();
-        return scan.targets.cardinality() > MAX_SINGLY_SCANNED_COUNT
-                ? new int[0]
-                : mapping.getSlots().stream()
-                        .filter(slot -> scan.targets.get(mapping.findTarget(slot)))
-                        .toArray();
+        if (scan.targets.equals(mapping.getTargets())) {
+            return mapping.getSlots();
+        }
+        BitSet slots = new BitSet();
+        mapping.getSlots().stream()
+                .filter(slot -> scan.targets.get(mapping.findTarget(slot)))
+                .forEach(slots::set);
+        return slots;
     }
 
     /** Returns the targets of the {@code slots} in {@code set}. A search for one slot ends at the first part that has it. */

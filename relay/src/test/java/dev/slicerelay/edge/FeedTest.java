@@ -220,6 +220,25 @@ class FeedTest {
         assertThat(streamItemKeys()).contains(encodeRow(1)).doesNotContain(encodeRow(ITEM_COUNT));
     }
 
+    @Test
+    void sendsTheBatchesOfTheOtherOfficesWhileItFindsTheRowsOfANewOne() {
+        feed.setOffices(List.of("1", "2", "3"));
+        long horizon = feed.getParentStore().getPosition().horizon();
+        for (int id = 0; feed.getEdgeStore().getOfficeSlots().size() < 3; id++) {
+            // Rows move to and from the new office on both sides of the scan.
+            feed.parent.upsertRow(ITEM, 0, createItem(id, 1 + (id + 1) % 3));
+            feed.parent.upsertRow(0, 0, encodeRow(100 + id));
+            feed.parent.upsertRow(SHARE, 0, encodeRow(id, 3, ITEM_COUNT - 1 - id));
+            feed.commitBatch();
+            feed.runTasks(id < 5 ? 0 : 2);
+        }
+        commitAndCheck();
+
+        assertThat(streamRecords(FeedRecord.Begin.class))
+                .singleElement()
+                .matches(begin -> begin.from().horizon() > horizon + 3);
+    }
+
     /** The control log can be ahead of the batches. */
     @Test
     void addsAnOfficeOnlyAtItsJoinHorizon() {
