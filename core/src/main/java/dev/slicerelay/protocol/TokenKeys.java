@@ -1,5 +1,7 @@
 package dev.slicerelay.protocol;
 
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -83,17 +85,18 @@ public final class TokenKeys {
         }
     }
 
-    /** Checks a result of {@link #signProof}. {@code publicKey} is an X.509 SubjectPublicKeyInfo. */
+    /** Returns the key that checks a result of {@link #signProof}. The JDK derives no public key from a private one. */
+    public byte[] derivePublicKey() {
+        byte[] publicKey = new byte[Ed25519.PUBLIC_KEY_SIZE];
+        Ed25519.generatePublicKey(deriveKey(Purpose.PROOF), 0, publicKey, 0);
+        return publicKey;
+    }
+
+    /** Checks a result of {@link #signProof}. The JDK takes several times as long, and an edge checks a thousand at once after a failover. */
     static boolean verifyProof(byte[] publicKey, byte[] content, byte[] signed) {
-        try {
-            Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
-            signature.initVerify(
-                    KeyFactory.getInstance(SIGNATURE_ALGORITHM).generatePublic(new X509EncodedKeySpec(publicKey)));
-            signature.update(content);
-            return signature.verify(signed);
-        } catch (GeneralSecurityException _) {
-            return false;
-        }
+        return publicKey.length == Ed25519.PUBLIC_KEY_SIZE
+                && signed.length == Ed25519.SIGNATURE_SIZE
+                && Ed25519.verify(signed, 0, publicKey, 0, content, 0, content.length);
     }
 
     public byte[] computeTag(Purpose purpose, byte[] content) {

@@ -248,15 +248,7 @@ public final class OfficeWaiter {
             relays = PublishedState.readRelays(connection);
             policy = PauseStore.readPolicy(connection);
         }
-        if (relays.stream().anyMatch(PublishedState.RelayRow::up)
-                && relays.stream()
-                        .noneMatch(relay -> relay.up()
-                                && relay.report().edge() == null
-                                && relay.report().state().ready())) {
-            connectionStartNanos = System.nanoTime();
-            rebuildObserved = true;
-        }
-        rebuildObserved |= PublishedState.hasRecentRecovery(relays);
+        observeRelays(relays);
         History history = Installation.readHistory(source);
         List<String> reconnecting = new ArrayList<>();
         Set<String> applied = new LinkedHashSet<>();
@@ -270,11 +262,7 @@ public final class OfficeWaiter {
             if (includesOffline ? office.hasToken() && !office.suspended() : allConnected && office.isRunning()) {
                 awaitedIds.add(office.id());
             }
-            SessionReport report = office.report();
-            if (!report.current().equals(Position.NONE) || hasMovedBack(office)) {
-                currentReports.put(office.id(), report);
-            }
-            Position current = currentReports.getOrDefault(office.id(), report).current();
+            Position current = trackCurrentPosition(office);
             if (!awaitedIds.contains(office.id())) {
                 if (allConnected && office.hasToken()) {
                     (!includesOffline && isReconnecting(office) ? reconnecting : skipped).add(office.id());
@@ -302,15 +290,28 @@ public final class OfficeWaiter {
                 pendingDefinition);
     }
 
-    /** Returns whether the office's database has been replaced by an older or an empty one, or needs a repair, since it was current. */
-    private boolean hasMovedBack(PublishedState.OfficeRow office) {
+    private void observeRelays(List<PublishedState.RelayRow> relays) {
+        if (relays.stream().anyMatch(PublishedState.RelayRow::up)
+                && relays.stream()
+                        .noneMatch(relay -> relay.up()
+                                && relay.report().edge() == null
+                                && relay.report().state().ready())) {
+            connectionStartNanos = System.nanoTime();
+            rebuildObserved = true;
+        }
+        rebuildObserved |= PublishedState.hasRecentRecovery(relays);
+    }
+
+    /** Returns the last position at which the office was current, unless it has since had an older database or a reconciliation. */
+    private Position trackCurrentPosition(PublishedState.OfficeRow office) {
         SessionReport report = office.report();
-        return report.phase() == SessionStatus.Phase.RECONCILING
-                || report.applied().horizon()
-                        < currentReports
-                                .getOrDefault(office.id(), report)
-                                .applied()
-                                .horizon();
+        SessionReport earlier = currentReports.getOrDefault(office.id(), report);
+        boolean staysCurrent = report.current().equals(Position.NONE)
+                && report.phase() != SessionStatus.Phase.RECONCILING
+                && report.applied().horizon() >= earlier.applied().horizon();
+        SessionReport latest = staysCurrent ? earlier : report;
+        currentReports.put(office.id(), latest);
+        return latest.current();
     }
 
     /** The counts need never agree while refusals continue, but a list that began after the target includes it. */

@@ -134,7 +134,7 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
                         .map(hash -> new PublicCredential(
                                 credential.holder(),
                                 new TokenKeys(hash).deriveKeyId(),
-                                publicKeys.get(hash, _ -> derivePublicKey(new TokenKeys(hash))),
+                                publicKeys.get(hash, _ -> new TokenKeys(hash).derivePublicKey()),
                                 AccessMessage.Permit.create(
                                         new TokenKeys(hash), edges.regionId(), issuedMicros, edges.revokedKeys()),
                                 credential.grant(),
@@ -293,18 +293,6 @@ public final class Authenticator implements AccessControl, ControlReplica.Listen
                 .findAny()
                 .map(identity -> new ClaimVerdict(ClaimVerdict.Outcome.INVALID, identity.signRefusal(claim)))
                 .orElse(ClaimVerdict.fromOutcome(ClaimVerdict.Outcome.UNKNOWN));
-    }
-
-    /** The JDK derives no public key from a private one. */
-    private static byte[] derivePublicKey(TokenKeys keys) {
-        try {
-            return SubjectPublicKeyInfoFactory.createSubjectPublicKeyInfo(
-                            new Ed25519PrivateKeyParameters(keys.deriveKey(TokenKeys.Purpose.PROOF))
-                                    .generatePublicKey())
-                    .getEncoded();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** Applies {@code update} to the stored form of {@code token}, unless that is invalid by then. */

@@ -12,7 +12,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Promise;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +30,12 @@ final class CertificateSelector {
     private static final long NO_HANDSHAKE_TIMEOUT = 0;
 
     private final AccessControl control;
-    private final Executor handshakeExecutor;
+    private final HandshakePool handshakes;
     private final TlsContexts contexts = new TlsContexts(TlsClient.PROTOCOL, TlsClient.CIPHER_SUITE, AES_CIPHER_SUITE);
 
-    /** Runs the handshakes' computation on {@code handshakeExecutor}, so that a burst of them delays no delivery. */
-    CertificateSelector(AccessControl control, Executor handshakeExecutor) {
+    CertificateSelector(AccessControl control, HandshakePool handshakes) {
         this.control = control;
-        this.handshakeExecutor = handshakeExecutor;
+        this.handshakes = handshakes;
         control.listIdentities().reversed().stream().findFirst().ifPresent(contexts::getContext);
     }
 
@@ -48,7 +46,7 @@ final class CertificateSelector {
                 NO_HANDSHAKE_TIMEOUT) {
             @Override
             protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
-                SslHandler handler = context.newHandler(allocator, handshakeExecutor);
+                SslHandler handler = context.newHandler(allocator, handshakes.createExecutor(channel));
                 SSLParameters parameters = handler.engine().getSSLParameters();
                 parameters.setUseCipherSuitesOrder(false);
                 handler.engine().setSSLParameters(parameters);

@@ -42,7 +42,7 @@ public final class RelayServer implements AutoCloseable {
 
     private final AccessControl control;
     private final EventLoopGroup eventLoops;
-    private final ExecutorService handshakeExecutor;
+    private final HandshakePool handshakes;
     private final ChannelGroup connections;
     private final Channel listener;
 
@@ -57,9 +57,8 @@ public final class RelayServer implements AutoCloseable {
         this.control = control;
         PayloadFiles payloadFiles = new PayloadFiles(spillDirectory);
         int processorCount = Runtime.getRuntime().availableProcessors();
-        handshakeExecutor = Executors.newFixedThreadPool(
-                Math.max(1, processorCount / 2), new DefaultThreadFactory("tls-handshake", true));
-        CertificateSelector certificates = new CertificateSelector(control, handshakeExecutor);
+        handshakes = new HandshakePool(Math.max(1, processorCount / 2));
+        CertificateSelector certificates = new CertificateSelector(control, handshakes);
         eventLoops = new MultiThreadIoEventLoopGroup(
                 processorCount, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
         connections = new DefaultChannelGroup(eventLoops.next());
@@ -146,7 +145,7 @@ public final class RelayServer implements AutoCloseable {
         if (!eventLoops.isShuttingDown()) {
             listener.close().awaitUninterruptibly();
             eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-            handshakeExecutor.shutdownNow();
+            handshakes.close();
         }
     }
 }
