@@ -1,10 +1,5 @@
 package dev.slicerelay.edge;
 
-import java.util.Map;
-import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -20,10 +15,14 @@ import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.replica.StoreReplica;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -60,7 +59,8 @@ final class FeedProducer implements AutoCloseable {
     private static final int MAX_SPARE_SLOT_COUNT = 4096;
 
     /** A new office's admission waits this long for its rows. After that, the edge is confirmed again, and turns it away meanwhile. */
-    private static final long JOIN_CONFIRMATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long JOIN_CONFIRMATION_DELAY_NANOS =
+            Duration.ofSeconds(1).toNanos();
 
     /** A {@link JoinScan} yields to the batches, so an edge that never catches up would never finish it. */
     private static final long JOIN_SCAN_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();

@@ -62,7 +62,8 @@ final class JoinScan implements AutoCloseable {
             int toRow = nextRow + Math.min(SliceView.RANGE_ROW_COUNT, Integer.MAX_VALUE - nextRow);
             boolean isExact = getSlots().cardinality() <= ParentStore.MAX_SINGLY_SCANNED_COUNT;
             parent.scanRange(scope, getSlots(), table, nextRow, toRow, -1, (row, _) -> {
-                if (isExact || scope.getProjection().findLeaf(parent.readSet(table, row), _ -> true) != OfficeSets.EMPTY) {
+                if (isExact
+                        || scope.getProjection().findLeaf(parent.readSet(table, row), _ -> true) != OfficeSets.EMPTY) {
                     rows.get(table).add(row);
                 }
             });

@@ -1,7 +1,5 @@
 package dev.slicerelay.edge;
 
-import java.util.BitSet;
-
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
@@ -13,6 +11,7 @@ import dev.slicerelay.replica.StoreReplica;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.OfficeSets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,13 @@ record ParentStore(StoreReplica.Published<?> published) {
      * visits others too beyond {@link #MAX_SINGLY_SCANNED_COUNT} offices. Only for {@link #readHead}.
      */
     void scanRange(
-            Scope scope, BitSet slots, int table, int fromRow, int toRow, long changedAfter, Slices.RowConsumer consumer) {
+            Scope scope,
+            BitSet slots,
+            int table,
+            int fromRow,
+            int toRow,
+            long changedAfter,
+            Slices.RowConsumer consumer) {
         if (slots.cardinality() <= MAX_SINGLY_SCANNED_COUNT) {
             slots.stream().forEach(slot -> getStore().scanRows(table, fromRow, toRow, slot, changedAfter, consumer));
         } else {

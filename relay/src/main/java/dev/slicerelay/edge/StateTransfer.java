@@ -109,7 +109,8 @@ final class StateTransfer implements Update {
     boolean tryStart(@Nullable JoinScan joinScan) {
         BitSet keptTables = (BitSet) allTables.clone();
         keptTables.andNot(replacedTables);
-        boolean needsHistory = !from.equals(Position.NONE) && from.horizon() < pin.getPosition().horizon();
+        boolean needsHistory = !from.equals(Position.NONE)
+                && from.horizon() < pin.getPosition().horizon();
         if (needsHistory && !tryAddHistory(from.horizon(), keptTables)) {
             return false;
         }
@@ -267,8 +268,9 @@ final class StateTransfer implements Update {
         int[] sets = parent.readSets(ids.length, _ -> scan.table, index -> ids[index]);
         SetEncoder encoder = new SetEncoder(scope, queue.openList(scan.form));
         BitSet slots = listSlots(scan);
-        int[] singleSlots =
-                slots.cardinality() > ParentStore.MAX_SINGLY_SCANNED_COUNT ? new int[0] : slots.stream().toArray();
+        int[] singleSlots = slots.cardinality() > ParentStore.MAX_SINGLY_SCANNED_COUNT
+                ? new int[0]
+                : slots.stream().toArray();
         long[] settledTargets = findSettledTargets(scan.table);
         int edit = 0;
         RowKind kind = null;

@@ -16,8 +16,6 @@ import dev.slicerelay.protocol.Token;
 import dev.slicerelay.protocol.TokenClaim;
 import dev.slicerelay.protocol.TokenHolder;
 import dev.slicerelay.protocol.TokenKeys;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -35,8 +33,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
-import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
 
 /** Checks credentials against a relay's copy of the control log. Thread-safe. */
 public final class Authenticator implements AccessControl, ControlReplica.Listener {

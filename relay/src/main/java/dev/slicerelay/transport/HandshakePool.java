@@ -1,15 +1,12 @@
 package dev.slicerelay.transport;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.BlockingDeque;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingDeque;
 
 /**
  * Runs the computation of TLS handshakes, so that a burst of them delays no delivery. Thread-safe.

@@ -184,6 +184,10 @@ final class StatePublisherTest {
     void waitEndsAlthoughTheOfficesAreNeverCurrentTogether() throws Exception {
         Position later = new Position(Horizons.appendHorizon(source).epoch(), 1_000, 1);
         relay.setSessions(createSession("1", later, true), createSession("2", later, false));
+        for (String officeId : List.of("1", "2")) {
+            assertThat(publisher.storeExceptions(officeId, new Message.ExceptionPage(true, true, List.of())))
+                    .succeedsWithin(TIMEOUT);
+        }
         await().atMost(TIMEOUT).until(() -> FleetStatus.read(source).offices().size() == 2);
 
         OfficeWaiter.Outcome outcome = OfficeWaiter.waitForOffices(source, List.of(), TIMEOUT, progress -> {

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  */
 public final class EdgeBenchmark {
     private static final int LOADED_ROW_COUNT = 8000;
+    private static final int MOVE_COUNT = Integer.getInteger("benchmark.moves", 3);
     private static final int PEAK_BATCH_SIZE = 120;
 
     private final Dataset dataset;
@@ -95,7 +96,7 @@ public final class EdgeBenchmark {
                     commitBatch(changes.createBatch(PEAK_BATCH_SIZE));
                     feed.awaitEdge();
                 }));
-        for (int run = 0; run < 3; run++) {
+        for (int run = 0; run < MOVE_COUNT; run++) {
             Position start = feed.getParentStore().getPosition();
             measurePhase("move", () -> commitBatch(changes.createMove(move)));
             printGainers(move, region, start);
@@ -107,6 +108,13 @@ public final class EdgeBenchmark {
         IntStream.range(0, 60).forEach(_ -> commitBatch(changes.createBatch(100 * PEAK_BATCH_SIZE)));
         feed.advanceClock(Duration.ofMinutes(1));
         measurePhase("catch-up after 60 s of peak load", feed::connect);
+        feed.disconnect();
+        commitBatch(changes.createMove(move));
+        commitBatch(changes.createBatch(PEAK_BATCH_SIZE));
+        feed.advanceClock(Duration.ofMinutes(1));
+        measurePhase("catch-up across a move", feed::connect);
+        commitBatch(changes.createReversal(move));
+        feed.awaitEdge();
         measurePhase("an office leaves", () -> changeOffices(officeIds.subList(1, officeIds.size())));
         measurePhase("an office joins", () -> changeOffices(officeIds));
     }
