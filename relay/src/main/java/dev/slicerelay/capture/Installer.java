@@ -71,7 +71,8 @@ public final class Installer {
             long[] tableIds = compilation.getRelationIds();
             SourceSchema.transferSchema(connection, tableIds, LOCK_RETRY_TIMEOUT);
             SourceSchema.retireSharedFunctions(connection, tableIds, LOCK_RETRY_TIMEOUT);
-            triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
+            triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds, false));
+            triggers.replaceTriggersUnlessLocked(Triggers.findUncapturedTables(connection, tableIds, true));
             boolean replacesRestoredRules = Sql.queryOneRow(
                     connection, Sql.getResource(Installer.class, "has-lost-rules.sql"), row -> row.getBoolean(1));
             if (Installation.findRules(connection).isPresent() && takesTablesFromOffices(compilation)) {

@@ -28,6 +28,7 @@ final class SourceSchema {
     private static final List<String> FUNCTION_SCRIPTS = List.of(
             "create-segment-functions.sql",
             "create-trigger-functions.sql",
+            "create-trigger-state-functions.sql",
             "create-trigger-change-functions.sql",
             "create-horizon-functions.sql",
             "create-copy-functions.sql",

@@ -95,7 +95,7 @@ public record SourceStatus(
             Compilations compilations = Compilations.compileRules(snapshot);
             var _ = RestoreGuard.checkCatalog(snapshot, compilations, rules.bindings());
             List<String> tables = Triggers.findUncapturedTables(
-                    snapshot, compilations.getTarget().getRelationIds());
+                    snapshot, compilations.getTarget().getRelationIds(), false);
             return tables.isEmpty()
                     ? null
                     : "the capture trigger of " + String.join(", ", tables)

@@ -7,13 +7,15 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Replaces the triggers that leave the text of a new column to the writer's settings. It has its own thread, because it waits
- * for the table's writers. Until it succeeds, the feed rereads the rows that are written with a value in such a column.
+ * Replaces the triggers that capture every change but do not suit their table: those that leave the text of a new column to the writer's
+ * settings, statement triggers on a table with inheritance children, and a row trigger where statement triggers are possible. It has its own
+ * thread, because it waits for the table's writers. Until it succeeds, the feed rereads the rows whose records are in doubt.
  */
 public final class TriggerUpgrader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TriggerUpgrader.class);
@@ -23,6 +25,7 @@ public final class TriggerUpgrader implements AutoCloseable {
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("trigger-upgrade").daemon().factory());
     private volatile List<Long> tableIds = List.of();
+    private final AtomicBoolean needsCheck = new AtomicBoolean();
 
     /** Owned by the executor's thread. */
     private String lastFailure = "";
@@ -38,20 +41,26 @@ public final class TriggerUpgrader implements AutoCloseable {
     /** States the catalog state that the feed has reached. */
     public void setState(CatalogState state) {
         tableIds = state.tables().stream()
-                .filter(TableFingerprint::hasWriterDependentText)
                 .map(TableFingerprint::id)
                 .toList();
+        requestCheck();
+    }
+
+    /** States that the catalog has changed, even if the rules no longer fit it. */
+    public void requestCheck() {
+        needsCheck.set(true);
     }
 
     private void upgradeTriggers() {
-        long[] ids = tableIds.stream().mapToLong(Long::longValue).toArray();
-        if (ids.length == 0) {
+        if (!needsCheck.getAndSet(false)) {
             return;
         }
+        long[] ids = tableIds.stream().mapToLong(Long::longValue).toArray();
         try (Connection connection = source.getConnection()) {
             new Triggers(connection, Horizons.COMMAND_RETRY_LIMIT)
                     .createTriggers(Triggers.findUncapturedTables(connection, ids, true));
         } catch (SQLException e) {
+            requestCheck();
             boolean isRepeated = lastFailure.equals(e.getMessage());
             lastFailure = String.valueOf(e.getMessage());
             LOG.atLevel(isRepeated || executor.isShutdown() || Source.isConnectionFailure(e) ? Level.DEBUG : Level.INFO)

@@ -18,7 +18,7 @@ final class Triggers {
     /** Long enough for {@link TriggerChange} to outlast overlapping writers, so that a failure needs an operator. */
     private static final Duration MIN_CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final Duration OPTIONAL_DROP_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration OPTIONAL_CHANGE_TIMEOUT = Duration.ofSeconds(3);
     private static final String OBJECT_IN_USE = "55006";
 
     private final Connection connection;
@@ -30,12 +30,10 @@ final class Triggers {
         this.limit = limit.timeout().compareTo(MIN_CHANGE_TIMEOUT) < 0 ? limit.withTimeout(MIN_CHANGE_TIMEOUT) : limit;
     }
 
-    /** Returns the SQL names of those {@code tableIds} whose trigger is missing, disabled or incompatible with a column type. */
-    static List<String> findUncapturedTables(Connection connection, long[] tableIds) throws SQLException {
-        return Sql.queryRows(connection, READ_UNCAPTURED_TABLES, row -> row.getString(1), (Object) tableIds);
-    }
-
-    /** Returns those uncaptured tables that have, or lack, a trigger that suffices until a {@link TriggerUpgrader} replaces it. */
+    /**
+     * Returns the SQL names of those {@code tableIds} whose triggers must be created or replaced. With {@code hasUsableTrigger}, these are
+     * the ones whose triggers suffice until a {@link TriggerUpgrader} replaces them, and otherwise the rest.
+     */
     static List<String> findUncapturedTables(Connection connection, long[] tableIds, boolean hasUsableTrigger)
             throws SQLException {
         return Sql.queryRows(
@@ -63,6 +61,17 @@ final class Triggers {
         changeTriggers(TriggerChange.Operation.CREATE, tableNames);
     }
 
+    /** Replaces triggers that suffice for now. Relays continue with the first table that is in use. */
+    void replaceTriggersUnlessLocked(List<String> tableNames) throws SQLException {
+        for (String tableName : tableNames) {
+            TriggerChange change = new TriggerChange(connection, TriggerChange.Operation.CREATE, tableName);
+            if (!change.applyChange(limit.withTimeout(OPTIONAL_CHANGE_TIMEOUT))) {
+                LOG.info("Table {} is in use, so relays will replace the remaining capture triggers", tableName);
+                return;
+            }
+        }
+    }
+
     void dropTriggers(List<String> tableNames) throws SQLException {
         changeTriggers(TriggerChange.Operation.DROP, tableNames);
     }
@@ -71,7 +80,7 @@ final class Triggers {
     void dropTriggersUnlessLocked(List<String> tableNames) throws SQLException {
         for (String tableName : tableNames) {
             TriggerChange change = new TriggerChange(connection, TriggerChange.Operation.DROP, tableName);
-            if (!change.applyChange(limit.withTimeout(OPTIONAL_DROP_TIMEOUT))) {
+            if (!change.applyChange(limit.withTimeout(OPTIONAL_CHANGE_TIMEOUT))) {
                 LOG.info("Tables {} are no longer captured but in use; init removes their triggers", tableNames);
                 return;
             }
@@ -84,7 +93,7 @@ final class Triggers {
         for (String tableName : Sql.queryRows(
                 connection, Sql.getResource(Triggers.class, "read-duplicate-triggers.sql"), row -> row.getString(1))) {
             TriggerChange change = new TriggerChange(connection, TriggerChange.Operation.DROP_DUPLICATES, tableName);
-            if (!change.applyChange(limit.withTimeout(OPTIONAL_DROP_TIMEOUT))) {
+            if (!change.applyChange(limit.withTimeout(OPTIONAL_CHANGE_TIMEOUT))) {
                 LOG.info("Table {} has a second capture trigger but is in use; run init later to remove it", tableName);
             }
         }

@@ -3,8 +3,10 @@ package dev.slicerelay.control;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.source.RecordPack;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.source.TableProbe;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -74,7 +76,7 @@ final class OfficeRecords {
         Sql.queryRows(
                 connection,
                 "SELECT * FROM slicerelay.read_relation_records(?::pg_snapshot, ?::pg_snapshot, ?::bigint[]::oid[])",
-                row -> addRecord(row.getLong(1), splitFields(row.getBytes(2)), splitFields(row.getBytes(3))),
+                row -> addPack(row.getLong(1), row.getBytes(2), row.getBytes(3)),
                 earlierSnapshot,
                 laterSnapshot,
                 fieldsByLeaf.keySet().stream().mapToLong(Long::longValue).toArray());
@@ -88,7 +90,7 @@ final class OfficeRecords {
             rows = TableProbe.queryRows(
                     connection,
                     after.formatQuery(),
-                    row -> Optional.ofNullable(fields.parseVersion(splitFields(row.getBytes(1)))));
+                    row -> Optional.ofNullable(fields.parseVersion(splitFields(ByteBuffer.wrap(row.getBytes(1))))));
         } catch (SQLException e) {
             // An undefined column, or a dropped relation, which has a number in place of its name.
             throw List.of("42703", "42601").contains(String.valueOf(e.getSQLState())) ? createConflict(e) : e;
@@ -134,17 +136,23 @@ final class OfficeRecords {
                 : requireNonNull(spellings.get(normalizedId));
     }
 
-    private boolean addRecord(
-            long leaf, @Nullable List<@Nullable String> oldFields, @Nullable List<@Nullable String> newFields) {
+    private boolean addPack(long leaf, byte @Nullable [] oldText, byte @Nullable [] newText) {
+        RecordPack.splitPack(oldText == null ? null : ByteBuffer.wrap(oldText), newText == null ? null : ByteBuffer.wrap(newText))
+                .forEach(images -> addRecord(leaf, images));
+        return true;
+    }
+
+    private void addRecord(long leaf, RecordPack.Images images) {
+        List<@Nullable String> oldFields = splitFields(images.oldRow());
+        List<@Nullable String> newFields = splitFields(images.newRow());
         int fieldCount = oldFields != null ? oldFields.size() : newFields != null ? newFields.size() : -1;
         List<Fields> candidates = fieldsByLeaf.getOrDefault(leaf, List.of()).stream()
                 .filter(fields -> fields.columnIds.size() == fieldCount)
                 .toList();
         hasUnreadRecord |= candidates.isEmpty();
-        boolean isCertain = candidates.size() == 1 && before.keyColumnId().equals(after.keyColumnId());
+        boolean isCertain = images.isExact() && candidates.size() == 1 && before.keyColumnId().equals(after.keyColumnId());
         candidates.forEach(fields ->
                 records.add(new Change(fields.parseVersion(oldFields), fields.parseVersion(newFields), isCertain)));
-        return true;
     }
 
     private Map<String, String> normalizeIds() throws SQLException {
@@ -178,10 +186,10 @@ final class OfficeRecords {
                 : changes.computeIfAbsent(requireNonNull(normalizedIds.get(version.id)), _ -> new OfficeChanges());
     }
 
-    private static @Nullable List<@Nullable String> splitFields(byte @Nullable [] text) {
+    private static @Nullable List<@Nullable String> splitFields(@Nullable ByteBuffer text) {
         return text == null
                 ? null
-                : OfficeRow.splitFields(new String(text, ISO_8859_1)).orElse(null);
+                : OfficeRow.splitFields(ISO_8859_1.decode(text).toString()).orElse(null);
     }
 
     private static SQLException createConflict(@Nullable SQLException cause) {

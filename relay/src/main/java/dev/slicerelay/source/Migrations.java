@@ -18,6 +18,7 @@ public final class Migrations {
             new Migration(6, "security"),
             new Migration(6, "state"),
             new Migration(6, "offices"),
+            new Migration(7, "capture"),
             new Migration(7, "control"),
             new Migration(7, "moves"),
             new Migration(7, "writes"),

@@ -61,6 +61,7 @@ BEGIN
             UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = ANY (relations)
             UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (relations)
             UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY (relations)
+            UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (ARRAY(SELECT oid FROM class WHERE NOT relispartition))
             UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (relations) AND tgname >= 'slicerelay'
             UNION ALL SELECT unnest(ARRAY[t.xmin, (SELECT xmin FROM pg_namespace WHERE oid = typnamespace)])
                 FROM pg_type t WHERE oid = ANY (types)

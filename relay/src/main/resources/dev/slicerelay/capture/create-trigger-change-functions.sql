@@ -57,14 +57,14 @@ BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('slicerelay trigger privileges', 0));
     FOR statement IN
         WITH trigger_function AS (
-            SELECT oid AS id, proowner, coalesce(proacl, acldefault('f', proowner)) AS acl FROM pg_proc
-            WHERE pronamespace = 'slicerelay'::regnamespace AND proname IN ('capture_1', 'capture_2', 'capture_3')
+            SELECT oid AS id, proname ~ '^capture_[0-9]$' AS is_row_function, proowner, coalesce(proacl, acldefault('f', proowner)) AS acl
+            FROM pg_proc WHERE pronamespace = 'slicerelay'::regnamespace AND (proname ~ '^capture_' OR proname = 'ignore_statement')
         ), granted AS (
             SELECT DISTINCT id, grantee FROM trigger_function, aclexplode(acl) WHERE grantee <> proowner
         ), required AS (
             SELECT DISTINCT id, relowner AS grantee
-            FROM trigger_function, slicerelay.capture_trigger JOIN pg_class c ON c.oid = relation
-            WHERE relkind = 'p' AND relowner <> proowner AND (pg_has_role(proowner, relowner, 'USAGE')
+            FROM trigger_function, slicerelay.own_trigger t(trigger_id) JOIN pg_class c ON c.oid = relation
+            WHERE is_row_function AND relkind = 'p' AND relowner <> proowner AND (pg_has_role(proowner, relowner, 'USAGE')
                 OR relation = ANY ((SELECT relations FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1)::oid[]))
         )
         SELECT format(
@@ -88,7 +88,9 @@ CREATE OR REPLACE FUNCTION slicerelay.create_trigger(root regclass, timeout_mill
 DECLARE
     trigger_relation regclass;
     trigger_name text;
+    trigger_operation text;
     original_versions text[];
+    has_statement_triggers boolean;
     other_partition regclass := (SELECT slicerelay.list_relations(root) EXCEPT SELECT slicerelay.list_owned_relations(root) LIMIT 1);
 BEGIN
     IF other_partition IS NOT NULL AND NOT slicerelay.is_captured(root) THEN
@@ -108,6 +110,21 @@ BEGIN
         SELECT coalesce(original_version, version)
         FROM slicerelay.list_relations(root) id JOIN slicerelay.capture_trigger ON relation = id
         LEFT JOIN slicerelay.replaced_trigger USING (version));
+    has_statement_triggers := slicerelay.needs_statement_triggers(root);
+    -- A restore may go on to create triggers with the names in its dump, so new names include the table's present id.
+    FOR trigger_relation, trigger_name IN
+        SELECT relation, name FROM slicerelay.list_relations(root) tree(id) JOIN slicerelay.own_trigger ON relation = tree.id
+        WHERE operation <> '' AND NOT (has_statement_triggers AND name = concat_ws('_', 'slicerelay_capture', root::oid, operation))
+    LOOP
+        PERFORM slicerelay.execute_ddl(format(
+            'CREATE OR REPLACE TRIGGER %I AFTER TRUNCATE ON %s EXECUTE FUNCTION slicerelay.ignore_statement()', trigger_name, trigger_relation));
+    END LOOP;
+    FOR trigger_operation IN SELECT unnest('{insert, update, delete}'::text[]) WHERE has_statement_triggers LOOP
+        PERFORM slicerelay.execute_ddl(format(
+            'CREATE OR REPLACE TRIGGER slicerelay_capture_%s_%2$s AFTER %2$s ON %s REFERENCING %s %s EXECUTE FUNCTION slicerelay.capture_%2$s_%6$s()',
+            root::oid, trigger_operation, root, CASE WHEN trigger_operation <> 'insert' THEN 'OLD TABLE old_rows' END,
+            CASE WHEN trigger_operation <> 'delete' THEN 'NEW TABLE new_rows' END, slicerelay.get_trigger_level(root)));
+    END LOOP;
     FOR trigger_relation, trigger_name IN
         SELECT root::oid, unnest(coalesce(array_agg(name::text), ARRAY['slicerelay_capture_' || root::oid]))
         FROM slicerelay.capture_trigger WHERE relation = root AND name >= 'slicerelay'
@@ -115,7 +132,8 @@ BEGIN
     LOOP
         PERFORM slicerelay.execute_ddl(format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s
             FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, trigger_relation, slicerelay.get_trigger_level(root)));
-        PERFORM slicerelay.execute_ddl(format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', trigger_relation, trigger_name));
+        PERFORM slicerelay.execute_ddl(format('ALTER TABLE %s ENABLE %s TRIGGER %I',
+            trigger_relation, CASE WHEN has_statement_triggers THEN 'REPLICA' ELSE 'ALWAYS' END, trigger_name));
     END LOOP;
     DELETE FROM slicerelay.replaced_trigger WHERE version NOT IN (SELECT version FROM slicerelay.capture_trigger);
     -- A version begins with the trigger's object id, which a replacement keeps.
@@ -125,7 +143,8 @@ BEGIN
     PERFORM slicerelay.update_trigger_privileges();
 END $$;
 
--- Drops a table's triggers, except for the kept_count newest. A restore that has just created one goes on to enable it by name.
+-- Drops a table's triggers. With a kept_count of 1, the newest row trigger and the statement triggers in use remain.
+-- A restore that has just created a row trigger goes on to enable it by name.
 DROP FUNCTION IF EXISTS slicerelay.drop_trigger(regclass, integer);
 CREATE OR REPLACE FUNCTION slicerelay.drop_triggers(root regclass, timeout_millis integer, kept_count integer) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -135,8 +154,8 @@ BEGIN
     PERFORM slicerelay.cancel_autovacuum(id) FROM slicerelay.list_owned_relations(root) id;
     PERFORM slicerelay.lock_table(root, 'ACCESS EXCLUSIVE', timeout_millis);
     FOR trigger_name IN
-        SELECT name FROM slicerelay.capture_trigger JOIN pg_trigger t ON tgrelid = relation AND tgname = name
-        WHERE relation = root AND NOT cloned ORDER BY t.oid DESC OFFSET kept_count
+        (SELECT name FROM slicerelay.own_trigger WHERE relation = root AND operation = '' AND NOT cloned ORDER BY id DESC OFFSET kept_count)
+        UNION ALL SELECT name FROM slicerelay.own_trigger WHERE relation = root AND (operation IS NULL OR operation <> '' AND kept_count = 0)
     LOOP
         PERFORM slicerelay.execute_ddl(format('DROP TRIGGER %I ON %s', trigger_name, root));
     END LOOP;

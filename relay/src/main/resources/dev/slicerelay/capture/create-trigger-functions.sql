@@ -4,29 +4,39 @@ BEGIN
     RETURN pg_catalog.textin(pg_catalog.record_out(image));
 END $$;
 
--- Appends a record that may exceed a page. Images that could exceed the 1 GB limit of a tuple are omitted.
--- Row-level security does not apply to TOAST tables, so the images of a table that has it are stored in parts instead.
-CREATE OR REPLACE FUNCTION slicerelay.append_large_record(segment integer, relation oid, old_image text, new_image text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    prefix text := 'INSERT INTO slicerelay.journal_' || segment;
-    byte_count integer := greatest(octet_length(old_image), octet_length(new_image));
-    part_stripe bigint;
+-- The planner evaluates this once for each session. A dump that named lz4 could not be restored on a server without it.
+CREATE OR REPLACE FUNCTION slicerelay.choose_compression() RETURNS text LANGUAGE plpgsql IMMUTABLE
+SET default_toast_compression = pglz AS $$
 BEGIN
-    IF byte_count > 134217728 THEN
-        SELECT NULL, NULL INTO old_image, new_image;
-    ELSIF EXISTS (SELECT FROM pg_class WHERE oid IN (relation, pg_partition_root(relation)) AND relrowsecurity) THEN
-        part_stripe := uuid_hash_extended(gen_random_uuid(), 0) | (1::bigint << 63);
-        EXECUTE prefix || ' (stripe, relation, old_part, new_part)
-            SELECT $1, start, substr($2, start, 3900), substr($3, start, 3900) FROM generate_series(1, $4, 3900) start'
-        USING part_stripe, convert_to(old_image, getdatabaseencoding()), convert_to(new_image, getdatabaseencoding()), byte_count;
-        SELECT NULL, NULL INTO old_image, new_image;
-    END IF;
-    EXECUTE prefix || ' VALUES (txid_current() % 16, pg_current_xact_id(), $1, $2, $3, $4)'
-    USING relation, old_image, new_image, part_stripe;
+    RETURN pg_catalog.set_config('default_toast_compression', 'lz4', true);
+EXCEPTION WHEN invalid_parameter_value THEN
+    RETURN 'pglz';
 END $$;
 
--- The trigger functions. Their bodies name no column and qualify every name, and record_out bypasses user-defined casts.
+-- Whether the transition tables of an UPDATE or DELETE may have rows of inheritance children. The writer's snapshot may predate a child,
+-- so a version of the table's catalog row that is not the latest proves nothing.
+CREATE OR REPLACE FUNCTION slicerelay.may_have_children(relation oid) RETURNS boolean LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce((SELECT relhassubclass OR currtid2('pg_catalog.pg_class', ctid) <> ctid FROM pg_class WHERE oid = relation), true);
+END $$;
+
+-- Whether a statement on the table that has the type of null_row can be journaled without append_statement. Given a constant, the planner
+-- evaluates this, and a plan that reads a transition table is invalidated with the table's catalog entry. So writers do not pay for it.
+CREATE OR REPLACE FUNCTION slicerelay.has_only_own_rows(null_row anyelement) RETURNS boolean LANGUAGE plpgsql IMMUTABLE
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN NOT slicerelay.may_have_children((SELECT typrelid FROM pg_type WHERE oid = pg_typeof(null_row)));
+END $$;
+
+CREATE OR REPLACE FUNCTION slicerelay.fetch_images(images refcursor, row_count integer) RETURNS SETOF text LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    RETURN QUERY EXECUTE pg_catalog.format('FETCH %s FROM %I', row_count, images);
+END $$;
+
+-- The trigger functions. Their bodies name no column and qualify every name. record_out bypasses user-defined casts, and a row of a transition
+-- table has a pseudo-type, which can have none. Each block that catches errors writes nothing, so it is assigned no transaction id.
+-- A record with no image makes relays copy the table. It stands for a row that cannot be formatted or is too large.
 DROP FUNCTION IF EXISTS slicerelay.define_trigger_functions;
 DO $$
 DECLARE
@@ -34,14 +44,27 @@ DECLARE
     all_settings text := $sql$SET DateStyle = ISO SET extra_float_digits = 3 SET TimeZone = 'UTC'
         SET IntervalStyle = postgres SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
         SET search_path = pg_catalog, pg_temp$sql$;
-    -- A record with no image makes relays copy the table. It stands for a row that cannot be formatted or is too large.
-    -- The inner block writes nothing, so it is assigned no transaction id.
-    body text := format($sql$
+    -- Testing the effect of DateStyle and extra_float_digits is cheaper than setting them, or than reading them.
+    has_usual_settings text := $sql$pg_catalog.texteq('2000-01-02 0.30000000000000004',
+        pg_catalog.concat('2000-01-02'::pg_catalog.date, ' ', '0.30000000000000004'::pg_catalog.float8))$sql$;
+    -- A transaction's first call takes a lock, and so refreshes its cached catalog entries. Relays trust an enum label by the writer's
+    -- transaction id, so that call must follow the assignment of the id and precede the formatting of a row.
+    read_segment text := $sql$pg_catalog.int8and(coalesce(pg_catalog.pg_sequence_last_value('slicerelay.active_segment'), 0), 3)$sql$;
+    -- Format argument: the values from the relation on.
+    insert_tuple text := format($sql$
+        IF pg_catalog.int8lt(segment, 2) THEN
+            IF pg_catalog.int8eq(segment, 0) THEN INSERT INTO slicerelay.journal_0 %1$s;
+            ELSE INSERT INTO slicerelay.journal_1 %1$s;
+            END IF;
+        ELSIF pg_catalog.int8eq(segment, 2) THEN INSERT INTO slicerelay.journal_2 %1$s;
+        ELSE INSERT INTO slicerelay.journal_3 %1$s;
+        END IF;$sql$, 'VALUES (pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), %1$s)');
+    -- Each expression is initialized again in each transaction, so the usual case evaluates few.
+    row_body text := format($sql$
         DECLARE
             old_image pg_catalog.text;
             new_image pg_catalog.text;
-            segment pg_catalog.int4 := pg_catalog.int8and(
-                coalesce(pg_catalog.pg_sequence_last_value('slicerelay.active_segment'), 0), 3);
+            segment pg_catalog.int8 := %s;
         BEGIN
             BEGIN
                 %%s
@@ -49,36 +72,162 @@ DECLARE
                 old_image := NULL;
                 new_image := NULL;
             END;
-            IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image)) OPERATOR(pg_catalog.>) 3900 THEN
-                PERFORM slicerelay.append_large_record(segment, TG_RELID, old_image, new_image);
-            ELSIF pg_catalog.int4eq(segment, 0) THEN INSERT INTO slicerelay.journal_0 %1$s;
-            ELSIF pg_catalog.int4eq(segment, 1) THEN INSERT INTO slicerelay.journal_1 %1$s;
-            ELSIF pg_catalog.int4eq(segment, 2) THEN INSERT INTO slicerelay.journal_2 %1$s;
-            ELSE INSERT INTO slicerelay.journal_3 %1$s;
+            IF pg_catalog.texteq(old_image, new_image) THEN
+                RETURN NULL;
             END IF;
+            IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image)) OPERATOR(pg_catalog.>) 1950 THEN
+                PERFORM slicerelay.append_large_record(segment::pg_catalog.int4, TG_RELID, old_image, new_image);
+                RETURN NULL;
+            END IF;
+            %s
             RETURN NULL;
-        END $sql$,
-        'VALUES (pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), TG_RELID, old_image, new_image)');
+        END $sql$, read_segment, format(insert_tuple, 'TG_RELID, old_image, new_image'));
     format_images text := $sql$
         old_image := pg_catalog.textin(pg_catalog.record_out(OLD));
         new_image := pg_catalog.textin(pg_catalog.record_out(NEW));$sql$;
+    -- The pack of the first 256 rows. The cast truncates a row to 32,768 characters, which bounds the memory.
+    first_pack text := $sql$pg_catalog.array_to_string(ARRAY(SELECT (image.*)::varchar(32768) FROM %s_rows image LIMIT 256), '')$sql$;
+    -- The arguments of format: the query of the packs, their length, the test for a change, one pack, and the opening of cursors.
+    -- A row has at least 2 bytes, so a pack of less than 512 is complete. So is one with fewer than 255 boundaries between rows.
+    statement_body text := format($sql$
+        DECLARE
+            old_image pg_catalog.text;
+            new_image pg_catalog.text;
+            segment pg_catalog.int8 := CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN %1$s END;
+            old_cursor pg_catalog.refcursor;
+            new_cursor pg_catalog.refcursor;
+        BEGIN
+            BEGIN
+                %%1$s;
+            EXCEPTION WHEN OTHERS THEN
+            END;
+            IF (pg_catalog.int4lt(%%2$s, 512) AND %%3$s) IS NOT TRUE THEN
+                IF (pg_catalog.int4lt(%%2$s, 32768) AND pg_catalog.int4lt(
+                    pg_catalog.int4mi(pg_catalog.octet_length(%%4$s), pg_catalog.octet_length(pg_catalog.replace(%%4$s, ')(', ')'))), 255)
+                ) IS NOT TRUE THEN
+                    %%5$s
+                    PERFORM slicerelay.append_statement(TG_RELID, old_cursor, new_cursor);
+                    RETURN NULL;
+                ELSIF NOT %%3$s THEN
+                    RETURN NULL;
+                ELSIF pg_catalog.int4gt(%%2$s, 3900) THEN
+                    PERFORM slicerelay.append_large_record(segment::pg_catalog.int4, TG_RELID, old_image, new_image);
+                    RETURN NULL;
+                END IF;
+            END IF;
+            %2$s
+            RETURN NULL;
+        END $sql$, read_segment, format(insert_tuple, 'TG_RELID, old_image, new_image'));
+    -- EXECUTE plans each time. A cached plan for a large transition table would be compiled in each later statement.
+    open_cursor text := $sql$OPEN %1$s_cursor NO SCROLL FOR EXECUTE 'SELECT (image.*)::pg_catalog.text FROM %1$s_rows image';$sql$;
+    has_only_own_rows text := ' AND slicerelay.has_only_own_rows(CASE WHEN false THEN OLD END)';
+    settings text;
+    condition text;
 BEGIN
-    -- Testing for the usual settings is cheaper than setting them.
-    EXECUTE format(template, 'capture_1', '', format(body, format($sql$
-        IF pg_catalog.starts_with(pg_catalog.current_setting('DateStyle'), 'ISO')
-            AND pg_catalog.current_setting('extra_float_digits')::pg_catalog.int4 OPERATOR(pg_catalog.>) 0
-        THEN
+    -- Appends a tuple that may need compression or exceed a page. Images that could exceed the 1 GB limit of a tuple are omitted.
+    -- Row-level security does not apply to TOAST tables, so the images of a table that has it are stored in parts instead.
+    EXECUTE format($sql$
+        CREATE OR REPLACE FUNCTION slicerelay.append_large_record(segment integer, relation oid, old_image text, new_image text) RETURNS void
+        LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET default_toast_compression = pglz AS $body$
+        DECLARE
+            byte_count integer := greatest(octet_length(old_image), octet_length(new_image));
+            compression text := set_config('default_toast_compression', slicerelay.choose_compression(), true);
+            part_stripe bigint;
+        BEGIN
+            IF byte_count > 134217728 THEN
+                SELECT NULL, NULL INTO old_image, new_image;
+            ELSIF coalesce(octet_length(old_image), 0) + coalesce(octet_length(new_image), 0) > 7800 THEN
+                IF EXISTS (SELECT FROM pg_class WHERE oid IN (relation, pg_partition_root(relation)) AND relrowsecurity) THEN
+                    part_stripe := uuid_hash_extended(gen_random_uuid(), 0) | (1::bigint << 63);
+                    EXECUTE 'INSERT INTO slicerelay.journal_' || segment || ' (stripe, relation, old_part, new_part)
+                        SELECT $1, start, substr($2, start, 3900), substr($3, start, 3900) FROM generate_series(1, $4, 3900) start'
+                    USING part_stripe, convert_to(old_image, getdatabaseencoding()), convert_to(new_image, getdatabaseencoding()), byte_count;
+                    SELECT NULL, NULL INTO old_image, new_image;
+                END IF;
+            END IF;
+            %s
+        END $body$ $sql$, format(insert_tuple, 'relation, old_image, new_image, part_stripe'));
+
+    -- Appends the rows of two cursors, or of one, in packs that mostly fit a page, and closes the cursors. It reads them in chunks, so that
+    -- no query needs a temporary file. A large row has a pack of its own. A question mark makes relays look up the keys of a pack in the table.
+    EXECUTE format($sql$
+        CREATE OR REPLACE FUNCTION slicerelay.append_statement(relation oid, old_cursor refcursor, new_cursor refcursor) RETURNS void
+        LANGUAGE plpgsql %1$s SET plan_cache_mode = force_generic_plan SET enable_hashagg = on SET jit = off AS $body$
+        DECLARE
+            packs refcursor;
+            pack record;
+            prefix text;
+            chunk_size integer := 256;
+            pack_size integer := 32;
+            row_count integer;
+            byte_count bigint;
+        BEGIN
+            <<chunks>> LOOP
+                OPEN packs NO SCROLL FOR
+                    SELECT string_agg(old_image, '') FILTER (WHERE (old_image = new_image) IS NOT TRUE) AS old_images,
+                        string_agg(new_image, '') FILTER (WHERE (old_image = new_image) IS NOT TRUE) AS new_images, count(*) AS row_count
+                    FROM ROWS FROM (slicerelay.fetch_images(old_cursor, chunk_size), slicerelay.fetch_images(new_cursor, chunk_size))
+                        WITH ORDINALITY AS image(old_image, new_image, number)
+                    GROUP BY CASE WHEN greatest(octet_length(old_image), octet_length(new_image)) > 3900 THEN -number
+                        ELSE (number - 1) / pack_size END;
+                row_count := 0;
+                byte_count := 1;
+                LOOP
+                    BEGIN
+                        prefix := coalesce(prefix, CASE WHEN old_cursor IS NOT NULL AND slicerelay.may_have_children(relation) THEN '?' ELSE '' END);
+                        FETCH packs INTO pack;
+                    EXCEPTION WHEN OTHERS THEN
+                        PERFORM slicerelay.append_large_record(%2$s::integer, relation, NULL, NULL);
+                        CLOSE packs;
+                        EXIT chunks;
+                    END;
+                    EXIT WHEN NOT FOUND;
+                    row_count := row_count + pack.row_count;
+                    CONTINUE WHEN pack.old_images IS NULL AND pack.new_images IS NULL;
+                    byte_count := byte_count + coalesce(octet_length(pack.old_images), 0) + coalesce(octet_length(pack.new_images), 0);
+                    PERFORM slicerelay.append_large_record(%2$s::integer, relation, prefix || pack.old_images, pack.new_images);
+                END LOOP;
+                CLOSE packs;
+                EXIT WHEN row_count < chunk_size;
+                pack_size := greatest(1, least(256, 7000::bigint * row_count / byte_count));
+                chunk_size := 32 * pack_size;
+            END LOOP;
+            IF old_cursor IS NOT NULL THEN CLOSE old_cursor; END IF;
+            IF new_cursor IS NOT NULL THEN CLOSE new_cursor; END IF;
+        END $body$ $sql$, all_settings, read_segment);
+
+    FOR level IN 1..2 LOOP
+        settings := CASE level WHEN 1 THEN '' ELSE all_settings END;
+        condition := ' WHERE ' || CASE level WHEN 1 THEN has_usual_settings ELSE 'true' END;
+        EXECUTE format(template, 'capture_insert_' || level, settings, format(statement_body,
+            'SELECT ' || format(first_pack, 'new') || ' INTO new_image' || condition,
+            'pg_catalog.octet_length(new_image)', $sql$pg_catalog.textne(new_image, '')$sql$, 'new_image', format(open_cursor, 'new')));
+        EXECUTE format(template, 'capture_delete_' || level, settings, format(statement_body,
+            'SELECT ' || format(first_pack, 'old') || ' INTO old_image' || condition || has_only_own_rows,
+            'pg_catalog.octet_length(old_image)', $sql$pg_catalog.textne(old_image, '')$sql$, 'old_image', format(open_cursor, 'old')));
+        -- The two transition tables of a table without partitions have the versions of a row at the same index.
+        EXECUTE format(template, 'capture_update_' || level, settings, format(statement_body,
+            'SELECT ' || format(first_pack, 'old') || ', ' || format(first_pack, 'new') || ' INTO old_image, new_image'
+                || condition || has_only_own_rows,
+            'pg_catalog.int4pl(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image))',
+            'pg_catalog.textne(old_image, new_image)', 'new_image', format(open_cursor, 'old') || format(open_cursor, 'new')));
+    END LOOP;
+    -- Dropping a trigger waits for the table's readers, and giving it this function does not.
+    EXECUTE format(template, 'ignore_statement', '', 'BEGIN RETURN NULL; END');
+
+    EXECUTE format(template, 'capture_1', '', format(row_body, format($sql$
+        IF %s THEN
             %s
         ELSE
             old_image := slicerelay.format_row(OLD);
             new_image := slicerelay.format_row(NEW);
-        END IF;$sql$, format_images)));
-    EXECUTE format(template, 'capture_2', all_settings, format(body, format_images));
+        END IF;$sql$, has_usual_settings, format_images)));
+    EXECUTE format(template, 'capture_2', all_settings, format(row_body, format_images));
     -- Virtual generated columns are NULL in OLD and NEW. The writer's snapshot may predate DDL on the table, whereas
     -- the functions in HAVING read the current catalog. If the two differ in a column, query is NULL and EXECUTE fails.
     -- If the row has more columns than the snapshot lists, the UNION fails.
     -- An explicit cast truncates a string that the column rejects, and then query returns no row.
-    EXECUTE format(template, 'capture_3', all_settings, format(body, $sql$
+    EXECUTE format(template, 'capture_3', all_settings, format(row_body, $sql$
         DECLARE
             query text := (
                 SELECT 'SELECT textin(record_out(ROW('
@@ -100,66 +249,3 @@ BEGIN
             IF TG_OP <> 'DELETE' THEN EXECUTE query INTO STRICT new_image USING NEW; END IF;
         END;$sql$));
 END $$;
-
-CREATE OR REPLACE VIEW slicerelay.capture_trigger AS
-    SELECT t.tgrelid AS relation, t.tgname AS name, right(p.proname, 1)::integer AS level, t.tgenabled = 'A' AS enabled,
-        t.tgparentid <> 0 AS cloned, t.oid || '/' || t.xmin AS version
-    FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
-    WHERE p.proname IN ('capture_1', 'capture_2', 'capture_3')
-        AND p.pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'slicerelay');
-
--- A table and its partitions. Unlike pg_partition_tree, this reads the caller's snapshot and takes no lock.
-CREATE OR REPLACE FUNCTION slicerelay.list_relations(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2 AS $$
-    -- If one parent has most partitions, the planner scans pg_inherits for each lookup, so a leaf must cause none.
-    WITH RECURSIVE tree(id, kind) AS (
-        SELECT root, (SELECT relkind FROM pg_class WHERE oid = root)
-        UNION ALL SELECT inhrelid, (SELECT relkind FROM pg_class WHERE oid = inhrelid)
-        FROM tree, LATERAL (SELECT inhrelid FROM pg_inherits WHERE inhparent = id AND NOT inhdetachpending OFFSET 0) child
-        WHERE kind = 'p'
-    )
-    SELECT id FROM tree
-$$;
-
--- The types of a table's columns and, transitively, the types that those consist of.
-CREATE OR REPLACE FUNCTION slicerelay.list_types(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 5 AS $$
-    WITH RECURSIVE used(id) AS (
-        SELECT atttypid FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
-        UNION
-        SELECT part.id FROM used, LATERAL (SELECT * FROM pg_type WHERE oid = used.id OFFSET 0) t, LATERAL (
-            VALUES (t.typbasetype), (t.typelem)
-            UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
-            UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
-        ) part(id)
-        WHERE part.id <> 0
-    )
-    TABLE used
-$$;
-
--- Whether a type's text depends on no setting that capture_1 leaves to the writer. Relays normalize the zone of a timestamptz.
-CREATE OR REPLACE FUNCTION slicerelay.has_fixed_text(type_id oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT typtype = 'e' OR oid = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, uuid,
-        json, jsonb, date, time, timestamp, timestamptz, int4[], int8[], text[]}'::regtype[])
-    FROM pg_type WHERE oid = type_id
-$$;
-
--- The cheapest trigger function that is exact for a table.
-CREATE OR REPLACE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS integer LANGUAGE sql STABLE AS $$
-    SELECT coalesce(max(CASE WHEN attgenerated = 'v' THEN 3 WHEN slicerelay.has_fixed_text(atttypid) THEN 1 ELSE 2 END), 1)
-    FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
-$$;
-
--- A relation has several triggers after a restore, or if it was captured before it became a partition. Until the surplus ones are
--- dropped, all must write equal records.
-CREATE OR REPLACE FUNCTION slicerelay.has_trigger(root oid, required_level integer) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT bool_and(EXISTS (
-        SELECT FROM slicerelay.capture_trigger
-        WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay')
-        AND NOT EXISTS (
-            SELECT FROM slicerelay.capture_trigger
-            WHERE relation = id AND (id <> root OR NOT cloned) AND (NOT enabled OR level < required_level)))
-    FROM slicerelay.list_relations(root) id
-$$;
-
-CREATE OR REPLACE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT slicerelay.has_trigger(root, slicerelay.get_trigger_level(root))
-$$;

@@ -19,12 +19,16 @@ WITH RECURSIVE root AS (
     SELECT root_id, c.oid AS id, relfilenode, relnatts, (
         SELECT string_agg(coalesce(original_version, version), ',' ORDER BY name)
         FROM slicerelay.capture_trigger LEFT JOIN slicerelay.replaced_trigger USING (version) WHERE relation = c.oid
-    ) AS trigger_version, EXISTS (SELECT FROM slicerelay.capture_trigger WHERE relation = c.oid AND level = 1) AS uses_writer_settings
+    ) AS trigger_version, EXISTS (SELECT FROM slicerelay.capture_trigger WHERE relation = c.oid AND level = 1) AS uses_writer_settings,
+        NOT relispartition AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname >= 'slicerelay' AND tgnewtable IS NOT NULL
+            AND tgfoid IN (SELECT oid FROM pg_proc WHERE proname IN ('capture_insert_1', 'capture_insert_2'))) AS has_statement_triggers
     FROM root, slicerelay.list_relations(root_id) id JOIN pg_class c ON c.oid = id AND c.relkind = 'r'
 )
 SELECT leaf.root_id, id, relfilenode, trigger_version, relnatts, attnum, number, base_type.type_id, a.xmin::text::bigint AS version,
     CASE WHEN uses_writer_settings AND NOT has_fixed_text THEN 'WRITER_DEPENDENT' ELSE text_form END AS text_form,
     CASE attgenerated WHEN 'v' THEN (SELECT oid FROM pg_attrdef WHERE adrelid = id AND adnum = attnum) END AS expression_id,
+    CASE WHEN has_statement_triggers THEN hashtextextended(
+        concat(a.*, (SELECT oid FROM pg_attrdef WHERE adrelid = id AND adnum = attnum)), 0) END AS definition_hash,
     -- No initial value is as long as this prefix.
     left(array_to_string(attmissingval, ''), 1001) AS missing_value
 FROM leaf JOIN pg_attribute a ON attrelid = id

@@ -7,8 +7,8 @@ DECLARE
 BEGIN
     FOR shared IN
         SELECT DISTINCT tgfoid AS id, pg_get_functiondef(tgfoid) AS definition
-        FROM slicerelay.capture_trigger JOIN pg_trigger ON tgrelid = relation AND tgname = name JOIN pg_class c ON c.oid = relation
-        WHERE NOT pg_has_role(relowner, 'USAGE')
+        FROM slicerelay.own_trigger JOIN pg_trigger t ON t.oid = id JOIN pg_class c ON c.oid = relation
+        WHERE operation IS NOT NULL AND NOT pg_has_role(relowner, 'USAGE')
             AND relation NOT IN (SELECT slicerelay.list_relations(root) FROM unnest(table_ids) root)
             AND (SELECT bool_and(pg_has_role(relowner, 'USAGE')) FROM pg_class WHERE oid = ANY (table_ids))
     LOOP

@@ -149,6 +149,7 @@ class DdlFuzzTest {
                 Sql.executeScript(connection, sql);
                 return true;
             } catch (SQLException e) {
+                assertThat(e.getMessage()).as("the error of %s", sql).doesNotContain("slicerelay.");
                 Sql.executeScript(connection, isInTransaction ? "ROLLBACK TO step" : "SELECT");
                 return false;
             }

@@ -18,6 +18,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.source.RecordPack;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -142,7 +143,8 @@ final class KeyEvidenceReader {
 
     private static boolean hasOneRecordPerWrite(RecordLayouts layouts) {
         return layouts.before().triggerVersion().equals(layouts.after().triggerVersion())
-                && layouts.after().countTriggers() == 1;
+                && layouts.after().countTriggers() == 1
+                && !layouts.after().mayHaveHadParent(layouts.before());
     }
 
     /** A column that a rule uses passes its id to the column that takes its name. */
@@ -174,7 +176,9 @@ final class KeyEvidenceReader {
                         + ") record WHERE relation = ANY ('{" + relationIds + "}')");
         for (JournalTuple tuple = tuples.readTuple(); tuple != null; tuple = tuples.readTuple()) {
             LeafReader reader = requireNonNull(readersByRelation.get(tuple.relation()));
-            addRecord(reader, reader.parser().parseTuple(tuple, tuple.batchIndex() > 1));
+            for (RecordPack.Images images : tuple.splitPack()) {
+                addRecord(reader, images.isExact() ? reader.parser().parseRecord(images, tuple.batchIndex() > 1) : List.of());
+            }
         }
         if (!Horizons.coversRange(
                 connection, start.horizon().position(), end.horizon().position())) {

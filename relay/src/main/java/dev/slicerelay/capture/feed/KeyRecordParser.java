@@ -13,6 +13,7 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.SyntheticKey;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.source.RecordPack;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,10 +47,10 @@ final class KeyRecordParser {
         contentColumns = columns.listContentColumns();
     }
 
-    /** Returns the distinct readings of {@code tuple}, or none if it fits no layout. {@code isFinal} if it has the last layout. */
-    List<Write> parseTuple(JournalTuple tuple, boolean isFinal) {
-        List<@Nullable String> oldFields = splitFields(tuple.oldRow());
-        List<@Nullable String> newFields = splitFields(tuple.newRow());
+    /** Returns the distinct readings of {@code images}, or none if it fits no layout. {@code isFinal} if it has the last layout. */
+    List<Write> parseRecord(RecordPack.Images images, boolean isFinal) {
+        List<@Nullable String> oldFields = splitFields(images.oldRow());
+        List<@Nullable String> newFields = splitFields(images.newRow());
         int fieldCount = Math.max(oldFields.size(), newFields.size());
         List<Layout> candidates = layoutsByFieldCount.computeIfAbsent(isFinal ? -1 : fieldCount, this::listLayouts);
         List<Write> writes = new ArrayList<>();

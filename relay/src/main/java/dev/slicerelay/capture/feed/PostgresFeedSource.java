@@ -173,6 +173,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public void recordCatalog() throws SQLException {
+        triggerUpgrader.requestCheck();
         CatalogRecorder.recordCatalog(
                 source,
                 retryLimit,

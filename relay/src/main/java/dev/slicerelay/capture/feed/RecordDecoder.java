@@ -11,6 +11,7 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.RecordPack;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -103,17 +104,27 @@ public final class RecordDecoder {
             if (relations.get(leaf).table() == definition.officesTable()) {
                 reads.addOfficeRecord();
             }
-            if (tuple.oldRow() == null && tuple.newRow() == null) {
-                reads.requireCopy(relations.get(leaf), "one of its rows could not be journaled");
-            } else {
-                byte[] oldImage = decodeImage(leaf, tuple.oldRow(), tuple.xid(), reads);
-                byte[] newImage = decodeImage(leaf, tuple.newRow(), tuple.xid(), reads);
-                boolean freesKey = tuple.newRow() == null
-                        || (oldImage != null && newImage != null && addKeyUpdate(leaf, oldImage, newImage, keyUpdates));
-                records.add(new ChangeRecord(leaf, oldImage, newImage, freesKey));
+            for (RecordPack.Images images : tuple.splitPack()) {
+                if (images.oldRow() == null && images.newRow() == null) {
+                    reads.requireCopy(relations.get(leaf), "one of its rows could not be journaled");
+                } else if (images.isExact()) {
+                    records.add(decodeRecord(leaf, images, tuple.xid(), reads, keyUpdates));
+                } else {
+                    requireRead(leaf, images.oldRow(), tuple.xid(), reads);
+                    requireRead(leaf, images.newRow(), tuple.xid(), reads);
+                }
             }
         }
         return records;
+    }
+
+    private ChangeRecord decodeRecord(
+            int leaf, RecordPack.Images images, long xid, RequiredReads reads, KeyUpdates keyUpdates) {
+        byte[] oldImage = decodeImage(leaf, images.oldRow(), xid, reads);
+        byte[] newImage = decodeImage(leaf, images.newRow(), xid, reads);
+        boolean freesKey = images.newRow() == null
+                || (oldImage != null && newImage != null && addKeyUpdate(leaf, oldImage, newImage, keyUpdates));
+        return new ChangeRecord(leaf, oldImage, newImage, freesKey);
     }
 
     /** Returns whether the update changes the key. */
@@ -129,21 +140,33 @@ public final class RecordDecoder {
         if (text == null) {
             return null;
         }
-        LeafRelation relation = relations.get(leaf);
-        RecordParser parser = parsers.get(leaf);
-        if (parser == null) {
-            parser = new RecordParser(schema, relation.table(), layouts.get(leaf));
-            parsers.put(leaf, parser);
-        }
-        byte[] image = parser.parseRecord(text, xid, scratch);
-        if (image == null && !reads.requiresCopy(relation)) {
-            List<List<String>> keys = parser.listCandidateKeys(text, xid);
-            if (keys.isEmpty()) {
-                reads.requireCopy(relation, "the key of one of its records is in doubt");
-            } else {
-                reads.requireKeys(relation, keys);
-            }
+        byte[] image = getParser(leaf).parseRecord(text, xid, scratch);
+        if (image == null) {
+            requireRead(leaf, text, xid, reads);
         }
         return image;
+    }
+
+    /** Requires a read of the row that has the key of {@code text}. */
+    private void requireRead(int leaf, @Nullable ByteBuffer text, long xid, RequiredReads reads) {
+        LeafRelation relation = relations.get(leaf);
+        if (text == null || reads.requiresCopy(relation)) {
+            return;
+        }
+        List<List<String>> keys = getParser(leaf).listCandidateKeys(text, xid);
+        if (keys.isEmpty()) {
+            reads.requireCopy(relation, "the key of one of its records is in doubt");
+        } else {
+            reads.requireKeys(relation, keys);
+        }
+    }
+
+    private RecordParser getParser(int leaf) {
+        RecordParser parser = parsers.get(leaf);
+        if (parser == null) {
+            parser = new RecordParser(schema, relations.get(leaf).table(), layouts.get(leaf));
+            parsers.put(leaf, parser);
+        }
+        return parser;
     }
 }

@@ -130,7 +130,8 @@ class JournalTest {
             open.setAutoCommit(false);
             Sql.executeScript(open, "UPDATE public.item SET version = 7 WHERE id = -1");
             database.execute("""
-                    INSERT INTO item SELECT id, 0, repeat(md5(id::text), 40) FROM generate_series(2, 20000) id;
+                    INSERT INTO item SELECT id, 0, (SELECT string_agg(md5(id || '.' || n), '') FROM generate_series(1, 15) n)
+                    FROM generate_series(2, 20000) id;
                     DELETE FROM item WHERE id > 1 AND id % 10000 <> 0""");
             positions.add(Horizons.appendHorizon(feed.source));
             open.setAutoCommit(true);
@@ -140,10 +141,10 @@ class JournalTest {
                             open, positions.getFirst().horizon())
                     .horizons();
             assertThat(JournalScan.findLargeBatch(open, horizons)).contains(2);
-            AtomicInteger tupleCount = new AtomicInteger();
-            new JournalScan(horizons.get(1), horizons.get(2), (_, tuples) -> tupleCount.addAndGet(tuples.size()))
+            AtomicInteger recordCount = new AtomicInteger();
+            new JournalScan(horizons.get(1), horizons.get(2), (_, tuples) -> tuples.forEach(tuple -> recordCount.addAndGet(tuple.splitPack().size())))
                     .scanTuples(feed.source, open);
-            assertThat(tupleCount).hasValue(19_999 + 19_997);
+            assertThat(recordCount).hasValue(19_999 + 19_997);
 
             feed.resumeFeed();
             feed.assertCopies();
@@ -322,7 +323,7 @@ class JournalTest {
             SourceStatus empty = SourceStatus.read(source);
             assertThat(empty.pendingChanges()).isFalse();
             assertThat(empty.journalAge()).isZero();
-            database.execute("INSERT INTO item SELECT generate_series(2, 1000), 0");
+            database.execute("INSERT INTO item SELECT generate_series(2, 10000), 0");
             writer.setAutoCommit(false);
             int pid = Sql.queryRows(
                             writer, "DELETE FROM item WHERE id = 1 RETURNING pg_backend_pid()", row -> row.getInt(1))

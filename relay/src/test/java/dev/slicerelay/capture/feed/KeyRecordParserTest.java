@@ -15,6 +15,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.source.RecordPack;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,7 @@ class KeyRecordParserTest {
     }
 
     private List<Write> parseInsert(byte[] record, boolean isFinal) {
-        return parser.parseTuple(new JournalTuple(0, 1, 1, null, ByteBuffer.wrap(record)), isFinal);
+        return parser.parseRecord(new RecordPack.Images(null, ByteBuffer.wrap(record), true), isFinal);
     }
 
     private String generateText() {
@@ -118,6 +119,6 @@ class KeyRecordParserTest {
                 IntStream.of(numbers)
                         .mapToObj(number -> ControlJson.parseValue(
                                 "[" + number + "," + number + ",25,\"VERIFIABLE\",0,1,null]", Attribute.class))
-                        .toList());
+                        .toList(), List.of());
     }
 }

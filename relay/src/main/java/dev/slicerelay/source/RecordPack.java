@@ -1,0 +1,70 @@
+package dev.slicerelay.source;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The change records in one row of the journal. Its old and its new text are each the output of {@code record_out} for one or more rows,
+ * concatenated, and the two versions of an updated row have the same index.
+ *
+ * <p>A question mark before the old text marks a pack whose rows may belong to an inheritance child. A space after a text marks one in which
+ * the journal query has escaped bytes, and is repeated after each of its rows.
+ */
+public final class RecordPack {
+    private static final List<Images> UNREADABLE = List.of(new Images(null, null, false));
+
+    private RecordPack() {}
+
+    /**
+     * One change record. Without any row, it stands for unknown changes of its relation.
+     *
+     * @param isExact false if the record shows only which keys may have changed
+     */
+    public record Images(@Nullable ByteBuffer oldRow, @Nullable ByteBuffer newRow, boolean isExact) {}
+
+    /** Returns the records of two texts, which begin at position 0 of heap buffers. A malformed pack yields one record without rows. */
+    public static List<Images> splitPack(@Nullable ByteBuffer oldText, @Nullable ByteBuffer newText) {
+        boolean isExact = oldText == null || !oldText.hasRemaining() || oldText.get(0) != '?';
+        List<ByteBuffer> oldRows = splitRows(oldText, isExact ? 0 : 1);
+        List<ByteBuffer> newRows = splitRows(newText, 0);
+        int count = Math.max(oldRows.size(), newRows.size());
+        if (count == 0 || (oldText != null && oldRows.size() < count) || (newText != null && newRows.size() < count)) {
+            return UNREADABLE;
+        }
+        List<Images> records = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            records.add(new Images(
+                    oldText == null ? null : oldRows.get(index), newText == null ? null : newRows.get(index), isExact));
+        }
+        return records;
+    }
+
+    /** Returns no row if the text is malformed. A field with a parenthesis is quoted, and doubles its own quotes. */
+    private static List<ByteBuffer> splitRows(@Nullable ByteBuffer text, int firstIndex) {
+        if (text == null || !text.hasRemaining()) {
+            return List.of();
+        }
+        byte[] bytes = text.array();
+        int offset = text.arrayOffset();
+        boolean isEscaped = text.get(text.limit() - 1) == ' ';
+        int end = text.limit() - (isEscaped ? 1 : 0);
+        List<ByteBuffer> rows = new ArrayList<>();
+        int start = firstIndex;
+        boolean isQuoted = false;
+        for (int index = start; index < end; index++) {
+            byte value = bytes[offset + index];
+            isQuoted ^= value == '"';
+            if (value == ')' && !isQuoted) {
+                if (bytes[offset + start] != '(') {
+                    return List.of();
+                }
+                ByteBuffer row = text.slice(start, index + 1 - start);
+                rows.add(isEscaped ? ByteBuffer.allocate(row.limit() + 1).put(row).put((byte) ' ').flip() : row);
+                start = index + 1;
+            }
+        }
+        return start == end ? rows : List.of();
+    }
+}
