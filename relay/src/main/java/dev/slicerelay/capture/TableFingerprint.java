@@ -52,7 +52,11 @@ public record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> type
      * @param definitionHashes a hash of the catalog row of each of {@code attributes}, or none without statement triggers
      */
     @JsonIgnoreProperties({"version", "columnIds"})
-    public record Leaf(long fileNode, String triggerVersion, int attributeCount, List<Attribute> attributes,
+    public record Leaf(
+            long fileNode,
+            String triggerVersion,
+            int attributeCount,
+            List<Attribute> attributes,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> definitionHashes) {
         public Leaf {
             definitionHashes = requireNonNullElse(definitionHashes, List.of());
@@ -144,7 +148,12 @@ public record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> type
 
     private static Map<Long, Map<Long, Leaf>> readLeaves(
             Connection connection, List<TableIdentity> identities, long[] tableIds) throws SQLException {
-        record LeafColumn(long tableId, long leafId, Leaf leaf, Attribute attribute, @Nullable Long definitionHash) {}
+        record LeafColumn(
+                long tableId,
+                long leafId,
+                Leaf leaf,
+                Attribute attribute,
+                @Nullable Long definitionHash) {}
         Map<Long, TableIdentity> identitiesById =
                 identities.stream().collect(Collectors.toMap(TableIdentity::relationId, identity -> identity));
         Map<Long, Map<Long, Leaf>> leaves = new HashMap<>();

@@ -40,9 +40,7 @@ public final class TriggerUpgrader implements AutoCloseable {
 
     /** States the catalog state that the feed has reached. */
     public void setState(CatalogState state) {
-        tableIds = state.tables().stream()
-                .map(TableFingerprint::id)
-                .toList();
+        tableIds = state.tables().stream().map(TableFingerprint::id).toList();
         requestCheck();
     }
 

@@ -137,7 +137,9 @@ final class OfficeRecords {
     }
 
     private boolean addPack(long leaf, byte @Nullable [] oldText, byte @Nullable [] newText) {
-        RecordPack.splitPack(oldText == null ? null : ByteBuffer.wrap(oldText), newText == null ? null : ByteBuffer.wrap(newText))
+        RecordPack.splitPack(
+                        oldText == null ? null : ByteBuffer.wrap(oldText),
+                        newText == null ? null : ByteBuffer.wrap(newText))
                 .forEach(images -> addRecord(leaf, images));
         return true;
     }
@@ -150,7 +152,9 @@ final class OfficeRecords {
                 .filter(fields -> fields.columnIds.size() == fieldCount)
                 .toList();
         hasUnreadRecord |= candidates.isEmpty();
-        boolean isCertain = images.isExact() && candidates.size() == 1 && before.keyColumnId().equals(after.keyColumnId());
+        boolean isCertain = images.isExact()
+                && candidates.size() == 1
+                && before.keyColumnId().equals(after.keyColumnId());
         candidates.forEach(fields ->
                 records.add(new Change(fields.parseVersion(oldFields), fields.parseVersion(newFields), isCertain)));
     }

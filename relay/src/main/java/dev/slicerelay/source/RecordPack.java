@@ -22,7 +22,8 @@ public final class RecordPack {
      *
      * @param isExact false if the record shows only which keys may have changed
      */
-    public record Images(@Nullable ByteBuffer oldRow, @Nullable ByteBuffer newRow, boolean isExact) {}
+    public record Images(
+            @Nullable ByteBuffer oldRow, @Nullable ByteBuffer newRow, boolean isExact) {}
 
     /** Returns the records of two texts, which begin at position 0 of heap buffers. A malformed pack yields one record without rows. */
     public static List<Images> splitPack(@Nullable ByteBuffer oldText, @Nullable ByteBuffer newText) {
@@ -61,7 +62,13 @@ public final class RecordPack {
                     return List.of();
                 }
                 ByteBuffer row = text.slice(start, index + 1 - start);
-                rows.add(isEscaped ? ByteBuffer.allocate(row.limit() + 1).put(row).put((byte) ' ').flip() : row);
+                rows.add(
+                        isEscaped
+                                ? ByteBuffer.allocate(row.limit() + 1)
+                                        .put(row)
+                                        .put((byte) ' ')
+                                        .flip()
+                                : row);
                 start = index + 1;
             }
         }

@@ -43,8 +43,10 @@ class StatementCaptureTest {
     @Test
     void capturesStatementsOfEverySize() {
         for (int rowCount : List.of(0, 1, 40, 255, 256, 257, 3_000)) {
-            assertChange("INSERT INTO item SELECT 10 + n, NULL, repeat(')(\"', n % 5) FROM generate_series(1, " + rowCount + ") n");
-            assertChange("UPDATE item SET image = CASE WHEN id % 97 = 11 THEN repeat(md5(id::text), id % 1500) ELSE image END WHERE id > 10");
+            assertChange("INSERT INTO item SELECT 10 + n, NULL, repeat(')(\"', n % 5) FROM generate_series(1, "
+                    + rowCount + ") n");
+            assertChange(
+                    "UPDATE item SET image = CASE WHEN id % 97 = 11 THEN repeat(md5(id::text), id % 1500) ELSE image END WHERE id > 10");
             assertChange("UPDATE item SET id = -id WHERE id > 10");
             assertChange("DELETE FROM item WHERE id < 0");
         }
@@ -58,7 +60,8 @@ class StatementCaptureTest {
             database.execute("INSERT INTO tag SELECT NULL FROM generate_series(1, " + rowCount + ")");
         }
 
-        assertThat(database.queryLong("SELECT sum(length(new_row)) / length('()') FROM slicerelay.journal")).isEqualTo(255 + 256 + 257);
+        assertThat(database.queryLong("SELECT sum(length(new_row)) / length('()') FROM slicerelay.journal"))
+                .isEqualTo(255 + 256 + 257);
     }
 
     @Test
@@ -67,10 +70,12 @@ class StatementCaptureTest {
         assertChange("INSERT INTO item SELECT generate_series(10, 5009)");
         long tupleCount = database.queryLong(countTuples);
 
-        assertChange("UPDATE item SET image = image; UPDATE item SET image = image WHERE id = 1; DELETE FROM item WHERE false");
+        assertChange(
+                "UPDATE item SET image = image; UPDATE item SET image = image WHERE id = 1; DELETE FROM item WHERE false");
         assertThat(database.queryLong(countTuples)).isEqualTo(tupleCount).isLessThan(50);
         assertChange("UPDATE item SET image = CASE id WHEN 77 THEN 'changed' ELSE image END");
-        assertThat(database.queryRows("SELECT new_row FROM slicerelay.journal WHERE old_row IS NOT NULL")).containsExactly("(77,,changed)");
+        assertThat(database.queryRows("SELECT new_row FROM slicerelay.journal WHERE old_row IS NOT NULL"))
+                .containsExactly("(77,,changed)");
     }
 
     /** The server of this tag omits these rows from transition tables. */
@@ -89,8 +94,10 @@ class StatementCaptureTest {
                 Sql.executeScript(writer, "UPDATE item SET image = image || 'x'");
             }
             CompletableFuture<Boolean> resumed = feed.suspendFeed();
-            database.execute("CREATE TABLE child () INHERITS (item); INSERT INTO child VALUES (3, NULL, 'child'), (9, NULL, 'child')");
-            Sql.executeScript(writer, "UPDATE item SET image = image || 'y'; DELETE FROM item WHERE id = 3 AND image = 'childy'");
+            database.execute(
+                    "CREATE TABLE child () INHERITS (item); INSERT INTO child VALUES (3, NULL, 'child'), (9, NULL, 'child')");
+            Sql.executeScript(
+                    writer, "UPDATE item SET image = image || 'y'; DELETE FROM item WHERE id = 3 AND image = 'childy'");
             database.execute("DROP TABLE child; ANALYZE item");
             resumed.complete(true);
         }
@@ -104,7 +111,8 @@ class StatementCaptureTest {
         try (Connection writer = database.connect()) {
             Sql.executeScript(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
             database.execute("CREATE TABLE child () INHERITS (item)");
-            Sql.executeScript(writer, "INSERT INTO child VALUES (9); UPDATE item SET image = 'new'; DROP TABLE child; COMMIT");
+            Sql.executeScript(
+                    writer, "INSERT INTO child VALUES (9); UPDATE item SET image = 'new'; DROP TABLE child; COMMIT");
         }
         resumed.complete(true);
 
@@ -115,7 +123,8 @@ class StatementCaptureTest {
     void usesRowTriggerWhileTableHasChild() throws SQLException {
         assertThat(database.queryLong(COUNT_STATEMENT_TRIGGERS)).isEqualTo(3);
         try (Connection writer = database.connect()) {
-            Sql.executeScript(writer, "CREATE TEMPORARY TABLE scratch () INHERITS (item); INSERT INTO scratch VALUES (9)");
+            Sql.executeScript(
+                    writer, "CREATE TEMPORARY TABLE scratch () INHERITS (item); INSERT INTO scratch VALUES (9)");
             TestFeed.waitUntil(() -> database.queryLong(COUNT_STATEMENT_TRIGGERS) == 0);
             Sql.executeScript(writer, "UPDATE item SET image = 'new'");
             feed.assertCopies();
@@ -144,10 +153,15 @@ class StatementCaptureTest {
     @Test
     void repairsEachStatementTrigger() {
         for (String operation : List.of("insert", "update", "delete")) {
-            String name = database.queryRows("SELECT name FROM slicerelay.own_trigger WHERE relation = 'item'::regclass AND operation = '"
-                    + operation + "'").getFirst();
-            assertChange("DROP TRIGGER " + name + " ON item; INSERT INTO item SELECT max(id) + 1 FROM item;"
-                    + " UPDATE item SET image = '" + operation + "'; DELETE FROM item WHERE id = (SELECT min(id) FROM item)", "item");
+            String name = database.queryRows(
+                            "SELECT name FROM slicerelay.own_trigger WHERE relation = 'item'::regclass AND operation = '"
+                                    + operation + "'")
+                    .getFirst();
+            assertChange(
+                    "DROP TRIGGER " + name + " ON item; INSERT INTO item SELECT max(id) + 1 FROM item;"
+                            + " UPDATE item SET image = '" + operation
+                            + "'; DELETE FROM item WHERE id = (SELECT min(id) FROM item)",
+                    "item");
             assertThat(database.queryLong(COUNT_STATEMENT_TRIGGERS)).isEqualTo(3);
         }
     }

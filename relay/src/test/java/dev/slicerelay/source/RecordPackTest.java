@@ -23,8 +23,10 @@ class RecordPackTest {
     void splitsRandomPacksIntoTheirRows() {
         for (int trial = 0; trial < 5_000; trial++) {
             int rowCount = random.nextInt(1, 6);
-            List<String> oldRows = Stream.generate(this::generateRow).limit(rowCount).toList();
-            List<String> newRows = Stream.generate(this::generateRow).limit(rowCount).toList();
+            List<String> oldRows =
+                    Stream.generate(this::generateRow).limit(rowCount).toList();
+            List<String> newRows =
+                    Stream.generate(this::generateRow).limit(rowCount).toList();
             String prefix = random.nextBoolean() ? "?" : "";
             String suffix = random.nextBoolean() ? " " : "";
 
@@ -47,7 +49,9 @@ class RecordPackTest {
             List<RecordPack.Images> records = RecordPack.splitPack(null, wrapText(text));
 
             if (!records.equals(List.of(UNREADABLE))) {
-                assertThat(records.stream().map(images -> readText(images.newRow())).collect(Collectors.joining()))
+                assertThat(records.stream()
+                                .map(images -> readText(images.newRow()))
+                                .collect(Collectors.joining()))
                         .isEqualTo(text);
             }
         }

@@ -177,7 +177,9 @@ final class KeyEvidenceReader {
         for (JournalTuple tuple = tuples.readTuple(); tuple != null; tuple = tuples.readTuple()) {
             LeafReader reader = requireNonNull(readersByRelation.get(tuple.relation()));
             for (RecordPack.Images images : tuple.splitPack()) {
-                addRecord(reader, images.isExact() ? reader.parser().parseRecord(images, tuple.batchIndex() > 1) : List.of());
+                addRecord(
+                        reader,
+                        images.isExact() ? reader.parser().parseRecord(images, tuple.batchIndex() > 1) : List.of());
             }
         }
         if (!Horizons.coversRange(

@@ -142,7 +142,11 @@ class JournalTest {
                     .horizons();
             assertThat(JournalScan.findLargeBatch(open, horizons)).contains(2);
             AtomicInteger recordCount = new AtomicInteger();
-            new JournalScan(horizons.get(1), horizons.get(2), (_, tuples) -> tuples.forEach(tuple -> recordCount.addAndGet(tuple.splitPack().size())))
+            new JournalScan(
+                            horizons.get(1),
+                            horizons.get(2),
+                            (_, tuples) -> tuples.forEach(tuple ->
+                                    recordCount.addAndGet(tuple.splitPack().size())))
                     .scanTuples(feed.source, open);
             assertThat(recordCount).hasValue(19_999 + 19_997);
 

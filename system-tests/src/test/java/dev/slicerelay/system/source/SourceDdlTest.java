@@ -64,7 +64,9 @@ class SourceDdlTest {
                     () -> owner.queryRows("TABLE slicerelay.journal").isEmpty());
         }
 
-        assertThat(owner.queryRows("TABLE ddl_log")).containsExactlyInAnyOrder("CREATE TRIGGER", "CREATE TRIGGER", "CREATE TRIGGER", "CREATE TRIGGER", "ALTER TABLE");
+        assertThat(owner.queryRows("TABLE ddl_log"))
+                .containsExactlyInAnyOrder(
+                        "CREATE TRIGGER", "CREATE TRIGGER", "CREATE TRIGGER", "CREATE TRIGGER", "ALTER TABLE");
         cluster.getRelays().getFirst().stop();
         owner.execute("ALTER TABLE ddl_log ADD CONSTRAINT keeps_schemas CHECK (tag <> 'DROP SCHEMA')");
         assertThat(OwnedSource.runCommand(owner, "uninstall").stderr()).contains("keeps_schemas");
@@ -116,7 +118,8 @@ class SourceDdlTest {
         restoreTrigger("slicerelay_capture_1");
         fixture.installRules(OwnedSource.RULES);
         assertThat(listCustomerTriggers()).containsExactly("slicerelay_capture_1");
-        assertThat(owner.queryLong("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customer'::regclass")).isLessThanOrEqualTo(4);
+        assertThat(owner.queryLong("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customer'::regclass"))
+                .isLessThanOrEqualTo(4);
 
         cluster.startRelay();
         cluster.startOffice("1", DatabaseKind.SQLITE);
