@@ -44,8 +44,8 @@ final class BuildQueue {
             passes.addAll(nodesByProgress.values());
         }
         for (Stage stage : stages) {
-            addPasses(stage.layers().stream().flatMap(layer -> layer.childSets.stream()));
-            addPasses(stage.layers().stream());
+            addPasses(stage.layers.stream().flatMap(layer -> layer.childSets.stream()));
+            addPasses(stage.layers.stream());
         }
     }
 

@@ -4,15 +4,18 @@ import static dev.slicerelay.closure.ChangeSet.BLOCK_SIZE;
 
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.SpillArray;
+import dev.slicerelay.store.sets.BlockComparer;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetDelta;
 import dev.slicerelay.store.sets.SlotWords;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes consecutive blocks of a {@link ChangeSet}, for one thread. Offsets are relative until {@link #copyBlocks}. */
 final class ChangeBlockWriter {
     private static final int GROUP_TABLE_BITS = 7;
+    private static final int MIN_SHARED_PAIR_COUNT = 16;
 
     private final OfficeSets sets;
     private final int slotLimit;
@@ -27,6 +30,7 @@ final class ChangeBlockWriter {
 
     private final int[] previousMaskInputs = new int[maskInputs.length];
     private int entryCount;
+    private @Nullable BlockComparer comparer;
 
     /** A hash table of the masks of the entries that have equal inputs. */
     private final long[] groupTable = new long[1 << GROUP_TABLE_BITS];
@@ -44,6 +48,11 @@ final class ChangeBlockWriter {
         losses = new SlotMapWriter(slotLimit, output);
         gains = new SlotMapWriter(slotLimit, output);
         updates = new SlotMapWriter(slotLimit, output);
+    }
+
+    /** Lets {@code blockComparer} compare the unions, which suits a large batch. */
+    void setComparer(BlockComparer blockComparer) {
+        comparer = blockComparer;
     }
 
     void addEntry(long packedRow, long oldAddress, long newAddress, int oldSet, int newSet) {
@@ -72,7 +81,7 @@ final class ChangeBlockWriter {
         entryCount = 0;
     }
 
-    /** Appends the blocks to {@code words}, and describes them from {@code firstBlock} on. */
+    /** Appends the blocks to {@code words}, describes them from {@code firstBlock} on, and empties the writer. Several writers may call it at once. */
     void copyBlocks(SpillArray words, long[] allDescriptors, int firstBlock) {
         long offset = words.addAll(output);
         for (int index = 0; index < descriptors.size(); index++) {
@@ -81,6 +90,11 @@ final class ChangeBlockWriter {
                     index % ChangeSet.DESCRIPTOR_LENGTH != ChangeSet.OFFICE_CHANGE_COUNT && value != SlotMaps.EMPTY;
             allDescriptors[firstBlock * ChangeSet.DESCRIPTOR_LENGTH + index] = value + (isOffset ? offset : 0);
         }
+        output.clear();
+        descriptors.clear();
+        losses.forgetPreviousMap();
+        gains.forgetPreviousMap();
+        updates.forgetPreviousMap();
     }
 
     private void addGroups() {
@@ -95,6 +109,11 @@ final class ChangeBlockWriter {
             addGroup(mask, maskInputs[entry], maskInputs[BLOCK_SIZE + entry], maskInputs[2 * BLOCK_SIZE + entry] != 0);
         }
         Arrays.fill(groupTable, 0);
+        if (comparer != null && comparer.hasPairs()) {
+            comparer.finishBlock();
+            losses.addMasks(comparer.getLosses());
+            gains.addMasks(comparer.getGains());
+        }
     }
 
     private int findGroup(int entry) {
@@ -121,14 +140,23 @@ final class ChangeBlockWriter {
             addComplement(mask, oldSet, gains, hasNewVersion);
         } else {
             if (oldSet != newSet) {
-                delta.compareSets(oldSet, newSet);
-                losses.addEntries(mask, delta.getLostSlots());
-                gains.addEntries(mask, delta.getGainedSlots());
+                addDifference(mask, oldSet, newSet);
             }
             if (hasNewVersion) {
                 updates.addEntries(mask, delta.findKeptSlots(oldSet, newSet));
             }
         }
+    }
+
+    private void addDifference(long mask, int oldSet, int newSet) {
+        // The offices of many entries with the same sets take less space as one group.
+        if (comparer == null || Long.bitCount(mask) >= MIN_SHARED_PAIR_COUNT) {
+            delta.compareSets(oldSet, newSet);
+        } else if (comparer.deferComparison(mask, oldSet, newSet)) {
+            return;
+        }
+        losses.addEntries(mask, delta.getLostSlots());
+        gains.addEntries(mask, delta.getGainedSlots());
     }
 
     /** Adds entries that all offices outside {@code keptSet} gain or lose. */

@@ -2,6 +2,7 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.store.sets.SlotEdits;
 import dev.slicerelay.store.sets.SlotMapping;
+import dev.slicerelay.store.sets.SlotMasks;
 import dev.slicerelay.store.sets.SlotRanks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -161,7 +162,7 @@ public final class ChangeProjection {
                 }
                 Arrays.fill(matrix, rankCount, Long.SIZE, 0);
                 if (entries[index] != 0) {
-                    SlotMapWriter.transposeMatrix(matrix, 0);
+                    SlotMasks.transposeMatrix(matrix, 0);
                 }
                 for (int entry = 0; entry < ChangeSet.BLOCK_SIZE; entry++) {
                     edits[offset + entry * length + firstRank / Long.SIZE] = matrix[entry];

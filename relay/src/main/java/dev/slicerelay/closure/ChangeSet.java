@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The net effect of one batch: an entry for each row whose version or office set changed, ordered by {@link Slices#getTableId
  * table id} and row id.
  * Immutable and thread-safe. An absent row has the address {@link RowImages#ABSENT}, and a row with unchanged values has
- * equal addresses.
+ * equal addresses. An entry may change nothing if the batch is large or the store keeps unions.
  *
  * <p>Entries form blocks of 64. For each block, an office has three disjoint masks: the entries that it loses, those that it
  * gains, and those that it keeps in a new version. The masks do not refer to the store's office sets, which can therefore be

@@ -3,26 +3,36 @@ package dev.slicerelay.closure;
 import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.SpillArray;
-import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.BlockComparer;
 import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the {@link TableChanges} of one batch into its {@link ChangeSet}, on several threads if they are large. */
 final class ChangeSetBuilder {
     private static final int ENTRIES_PER_TASK = 128 * ChangeSet.BLOCK_SIZE;
     private static final int MAX_COUNTED_SLOTS_PER_ENTRY = 8;
+    private static final int TASKS_PER_THREAD = 8;
+    private static final int MAX_DENSE_ROW_SPAN = 8 * ChangeSet.BLOCK_SIZE;
 
     private final List<TableGraph> tables;
     private final StoreResources resources;
     private final int slotLimit;
 
-    /** Its monitor guards it while workers run. */
     private final SpillArray words;
+    private final Map<Worker, ChangeBlockWriter> writers = new ConcurrentHashMap<>();
+
+    private boolean isLarge;
+
+    /** Comparing the sets of a row before its block is formed doubles their cost, which matters in a large batch and for unions. */
+    private boolean comparesMembers;
 
     /** The change set is stored in {@code words}, which the caller closes. */
     ChangeSetBuilder(List<TableGraph> tables, StoreResources resources, int slotLimit, SpillArray words) {
@@ -43,6 +53,8 @@ final class ChangeSetBuilder {
             }
         }
         touched.sort(Comparator.comparingInt(TableGraph::getId));
+        isLarge = touched.stream().mapToLong(table -> table.changes.size()).sum() >= BlockComparer.MIN_BATCH_SIZE;
+        comparesMembers = !isLarge && !resources.getSets().keepsUnions();
         try (SpillArray order = resources.createSpillArray()) {
             touched.forEach(table -> appendOrder(tableIndexesById.get(table.getId()), order));
             int size = (int) order.size();
@@ -51,7 +63,7 @@ final class ChangeSetBuilder {
                     .getWorkers()
                     .processRanges(
                             size,
-                            ENTRIES_PER_TASK,
+                            computeTaskLength(size),
                             (worker, start, end) -> writeBlocks(order, start, end, descriptors, worker));
             boolean hasReinsertedRows = touched.stream().anyMatch(table -> table.changes.hasReinsertedRows);
             touched.forEach(table -> table.changes.clear());
@@ -65,6 +77,17 @@ final class ChangeSetBuilder {
                     tableIndexesById,
                     hasReinsertedRows);
         }
+    }
+
+    /** Returns a number of whole blocks. The entries of some tables cost far more than others, so each thread gets several tasks. */
+    private int computeTaskLength(int size) {
+        int threadCount = resources.getWorkers().getThreadCountForSets(size);
+        return threadCount == 1
+                ? ENTRIES_PER_TASK
+                : Math.clamp(
+                        size / (TASKS_PER_THREAD * threadCount) & -ChangeSet.BLOCK_SIZE,
+                        ChangeSet.BLOCK_SIZE,
+                        ENTRIES_PER_TASK);
     }
 
     /** Returns null if the summary would be large for a batch of this size. */
@@ -81,7 +104,7 @@ final class ChangeSetBuilder {
         resources
                 .getWorkers()
                 .processRanges(
-                        changes.size(),
+                        comparesMembers ? changes.size() : changes.getWrittenRowCount(),
                         ENTRIES_PER_TASK,
                         (worker, start, end) -> removeUnchangedRows(table, start, end, worker));
         order.growTo(changes.rows.assignRanks((int) order.size()));
@@ -115,15 +138,11 @@ final class ChangeSetBuilder {
                     rows[count++] = row;
                 }
             }
-            Prefetcher comparedSets = worker.prefetcher().startAt(sets, 0, 2 * count);
-            if (resources.getSets().keepsUnions()) {
-                resources.getSets().prefetchSets(comparedSets);
-            } else {
-                // Most bitmaps differ in their first words.
-                resources.getSets().prefetchHeaders(comparedSets);
-            }
+            resources.getSets().prefetchHeaders(worker.prefetcher().startAt(sets, 0, comparesMembers ? 2 * count : 0));
             for (int index = 0; index < count; index++) {
-                if (worker.union().hasEqualMembers(sets[2 * index], sets[2 * index + 1])) {
+                int oldSet = sets[2 * index];
+                int newSet = sets[2 * index + 1];
+                if (comparesMembers ? worker.union().hasEqualMembers(oldSet, newSet) : oldSet == newSet) {
                     unchangedRows.add(rows[index]);
                 }
             }
@@ -134,16 +153,38 @@ final class ChangeSetBuilder {
     }
 
     private void writeBlocks(SpillArray order, int start, int end, long[] descriptors, Worker worker) {
-        OfficeSets sets = resources.getSets();
-        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker.delta(), worker.prefetcher());
+        ChangeBlockWriter writer = writers.computeIfAbsent(worker, this::createWriter);
         for (int first = start; first < end; first += ChangeSet.BLOCK_SIZE) {
-            for (int entry = first; entry < Math.min(end, first + ChangeSet.BLOCK_SIZE); entry++) {
+            int limit = Math.min(end, first + ChangeSet.BLOCK_SIZE);
+            prefetchRows(order, first, limit, worker.prefetcher());
+            for (int entry = first; entry < limit; entry++) {
                 addEntry(order.get(entry), writer);
             }
             writer.finishBlock();
         }
-        synchronized (words) {
-            writer.copyBlocks(words, descriptors, start / ChangeSet.BLOCK_SIZE);
+        writer.copyBlocks(words, descriptors, start / ChangeSet.BLOCK_SIZE);
+    }
+
+    private ChangeBlockWriter createWriter(Worker worker) {
+        ChangeBlockWriter writer =
+                new ChangeBlockWriter(resources.getSets(), slotLimit, worker.delta(), worker.prefetcher());
+        if (isLarge) {
+            writer.setComparer(worker.comparer());
+        }
+        return writer;
+    }
+
+    /** Loads the addresses and set ids of a block whose rows are in one table and far apart. */
+    private void prefetchRows(SpillArray order, int start, int end, Prefetcher prefetcher) {
+        long first = order.get(start);
+        long last = order.get(end - 1);
+        TableGraph table = tables.get((int) (first >>> 32));
+        if (first >>> 32 == last >>> 32
+                && table.changes.getRow((int) last) - table.changes.getRow((int) first) > MAX_DENSE_ROW_SPAN) {
+            int[] rows = new int[end - start];
+            Arrays.setAll(rows, index -> table.changes.getRow((int) order.get(start + index)));
+            table.index.prefetchAddresses(prefetcher.startAt(rows, 0, rows.length));
+            prefetcher.startAt(rows, 0, rows.length).followValues(table.rows.sliceSets);
         }
     }
 
@@ -151,10 +192,11 @@ final class ChangeSetBuilder {
         TableGraph table = tables.get((int) (tableAndIndex >>> 32));
         int index = (int) tableAndIndex;
         int row = table.changes.getRow(index);
+        long address = table.index.getAddress(row);
         writer.addEntry(
                 ChangeSet.packRow(table.getId(), row),
-                table.changes.getOldAddress(index),
-                table.index.getAddress(row),
+                index < table.changes.getWrittenRowCount() ? table.changes.getOldAddress(index) : address,
+                address,
                 table.changes.getOldSet(index),
                 table.rows.getSet(row));
     }

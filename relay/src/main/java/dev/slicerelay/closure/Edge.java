@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,16 +135,16 @@ final class Edge extends GraphNode {
         return value == NOT_FOUND ? NOT_FOUND : domain.getOwner(value);
     }
 
-    /** Invalidates the children of {@code value} in {@code layer}. */
-    void invalidateChildren(int value, Layer layer, boolean mayLose) {
+    /** Visits the children of {@code value}, which may be {@link Slices#NOT_FOUND}. */
+    void visitChildren(int value, IntConsumer consumer) {
         if (value != NOT_FOUND) {
-            children.visitChildren(value, child -> layer.invalidateRow(child, mayLose));
+            children.visitChildren(value, consumer);
         }
     }
 
     /** States that {@code value} has got or lost its owner row. */
     void handleOwnerChange(int value) {
-        childFlows.forEach(flow -> invalidateChildren(value, flow.target(), true));
+        childFlows.forEach(flow -> visitChildren(value, child -> flow.target().invalidateRow(child, true)));
     }
 
     /** Loads the records that a {@link LinkGroup} will read for {@code writes}. Several threads may call it while none writes. */
@@ -197,6 +198,8 @@ final class Edge extends GraphNode {
                 flow.prefetchMultisets(prefetcher.startAt(valueIds, 0, valueIds.length));
                 group.forEach(move -> flow.moveChild(move.child(), move.oldValue(), move.newValue()));
             }
+            childFlows.forEach(flow -> checkCycles(flow, group));
+            parentFlows.forEach(flow -> checkCycles(flow, group));
             for (Move move : group) {
                 if (move.oldValue() != NOT_FOUND) {
                     domain.releaseValue(move.oldValue());
@@ -204,6 +207,18 @@ final class Edge extends GraphNode {
             }
         }
         moves.clear();
+    }
+
+    /** The search from the old parent of a marked child removes the marks of a cycle that is now open. */
+    private void checkCycles(Flow.Linked flow, List<Move> group) {
+        for (int index = 0; flow.isInternal() && index < group.size(); index++) {
+            Move move = group.get(index);
+            flow.getChildLayer().checkCycles(move.child());
+            int oldParent = move.oldValue() == NOT_FOUND ? NOT_FOUND : domain.getOwner(move.oldValue());
+            if (oldParent != NOT_FOUND && flow.getChildLayer().cycles.isMarked(move.child())) {
+                flow.getParentLayer().checkCycles(oldParent);
+            }
+        }
     }
 
     private void moveChild(int child, int newValue) {

@@ -212,7 +212,7 @@ final class Explainer {
     }
 
     private static boolean isInternal(Flow flow) {
-        return flow.source().isInSameStage(flow.target());
+        return flow.isInternal();
     }
 
     private static List<RuleMask> listMasks(Intersection input) {

@@ -7,6 +7,7 @@ import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.SetMultisets;
 import dev.slicerelay.store.sets.Worker;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One way in which the office sets of a source layer contribute to those of a target layer. */
@@ -18,22 +19,57 @@ sealed interface Flow {
     /** Adds this flow's contribution to a row of the target to the union of {@code worker}. */
     void addInput(int row, Worker worker);
 
-    /** States that a row of the source has changed its set, and invalidates the rows that it contributes to. */
+    /** States that a marked row of the source has changed its set, and invalidates the rows that it contributes to. */
     void propagateChange(int row, int oldSet, int newSet);
+
+    /** Returns whether the flow lies on a cycle of layers. */
+    default boolean isInternal() {
+        return source().isInSameStage(target());
+    }
 
     /** Loads what {@link #addInput} reads for a chain of rows of the target. */
     void prefetchInputs(Prefetcher rows);
 
+    /** A flow along the references of an edge. */
+    sealed interface Linked extends Flow {
+        Edge edge();
+
+        Layer getChildLayer();
+
+        Layer getParentLayer();
+
+        /** Returns the number of references to a row of the parent layer, along all flows that share multisets with this one. */
+        int countChildren(int parent);
+    }
+
+    /** A flow whose target rows read the sets of the source rows. */
+    sealed interface Direct extends Flow {
+        /** Visits the rows of the target to which a row of the source may contribute. */
+        void visitTargets(int row, IntConsumer consumer);
+
+        /** Loads what {@link #visitTargets} reads for a chain of rows of the source. */
+        default void prefetchTargets(Prefetcher rows) {}
+
+        @Override
+        default void propagateChange(int row, int oldSet, int newSet) {
+            Layer target = target();
+            visitTargets(
+                    row,
+                    targetRow -> target.invalidateRow(
+                            targetRow, target.needsRetraction(targetRow, oldSet, newSet, target.getWriter())));
+        }
+    }
+
     /** A selected row is in the slice. */
-    record ToSlice(Layer source, Layer target) implements Flow {
+    record ToSlice(Layer source, Layer target) implements Direct {
         @Override
         public void addInput(int row, Worker worker) {
             worker.union().addSet(source.getSet(row));
         }
 
         @Override
-        public void propagateChange(int row, int oldSet, int newSet) {
-            target.invalidateRow(row, target.needsRetraction(oldSet, newSet));
+        public void visitTargets(int row, IntConsumer consumer) {
+            consumer.accept(row);
         }
 
         @Override
@@ -43,7 +79,24 @@ sealed interface Flow {
     }
 
     /** A {@code child_of} rule. */
-    record ToChildren(Layer source, Layer target, Edge edge, RuleMask mask) implements Flow {
+    record ToChildren(Layer source, Layer target, Edge edge, RuleMask mask) implements Direct, Linked {
+        @Override
+        public Layer getChildLayer() {
+            return target;
+        }
+
+        @Override
+        public Layer getParentLayer() {
+            return source;
+        }
+
+        @Override
+        public int countChildren(int parent) {
+            int[] count = {0};
+            visitTargets(parent, _ -> count[0]++);
+            return count[0];
+        }
+
         int findParent(int row) {
             return mask.getSet(row) == EMPTY ? NOT_FOUND : edge.getParent(row);
         }
@@ -57,8 +110,8 @@ sealed interface Flow {
         }
 
         @Override
-        public void propagateChange(int row, int oldSet, int newSet) {
-            edge.invalidateChildren(edge.domain.getValue(row), target, target.needsRetraction(oldSet, newSet));
+        public void visitTargets(int row, IntConsumer consumer) {
+            edge.visitChildren(edge.domain.getValue(row), consumer);
         }
 
         @Override
@@ -66,16 +119,33 @@ sealed interface Flow {
             source.prefetchSets(edge.domain.followOwners(edge.followValues(rows)));
         }
 
-        /** Loads what {@link #propagateChange} reads for a chain of rows of the source. */
-        void prefetchChildren(Prefetcher rows) {
+        @Override
+        public void prefetchTargets(Prefetcher rows) {
             edge.prefetchChildren(edge.domain.followValues(rows));
         }
     }
 
     /** A {@code parent_of} rule or, without a mask, a reference. References to one key share their {@code childSets}. */
     record ToParent(
-            Layer source, Layer target, Edge edge, @Nullable RuleMask mask, ChildSets childSets, Worker writer)
-            implements Flow {
+            Layer source, Layer target, Edge edge, @Nullable RuleMask mask, ChildSets childSets) implements Linked {
+        @Override
+        public Layer getChildLayer() {
+            return source;
+        }
+
+        @Override
+        public Layer getParentLayer() {
+            return target;
+        }
+
+        @Override
+        public int countChildren(int parent) {
+            int value = edge.domain.getValue(parent);
+            return value == NOT_FOUND
+                    ? 0
+                    : getMultisets(target.getWriter()).countSets(handles().getInt(value));
+        }
+
         PagedArray handles() {
             return childSets.handles;
         }
@@ -127,19 +197,24 @@ sealed interface Flow {
 
         private void replaceSet(int value, int oldSet, int newSet) {
             if (value != NOT_FOUND) {
-                SetMultisets multisets = getMultisets(writer);
-                updateMultiset(multisets, value, oldSet, newSet);
-                if (mayChangeParent(multisets, value, oldSet, newSet)) {
-                    notifyParent(value, oldSet, newSet);
+                Worker writer = target.getWriter();
+                updateMultiset(getMultisets(writer), value, oldSet, newSet);
+                int parent = findChangedParent(getMultisets(writer), value, oldSet, newSet);
+                if (parent != NOT_FOUND) {
+                    target.invalidateRow(parent, target.needsRetraction(parent, oldSet, newSet, writer));
                 }
             }
         }
 
-        /** Follows {@link #updateMultiset}. In a cycle, a sibling may have an office only through this child. */
-        boolean mayChangeParent(SetMultisets updater, int value, int oldSet, int newSet) {
-            return target.isCyclic()
-                    ? Math.max(oldSet, newSet) > EMPTY
-                    : updater.mayChangeUnion(handles().getInt(value), oldSet, newSet);
+        /** Returns the owner of {@code value} if the preceding {@link #updateMultiset} may change its set, or {@link Slices#NOT_FOUND}. */
+        int findChangedParent(SetMultisets updater, int value, int oldSet, int newSet) {
+            int parent = edge.domain.getOwner(value);
+            // On a cycle, a sibling may have an office only through this child.
+            boolean mayChange = parent != NOT_FOUND
+                    && (target.cycles.isMarked(parent) && isInternal()
+                            ? Math.max(oldSet, newSet) > EMPTY
+                            : updater.mayChangeUnion(handles().getInt(value), oldSet, newSet));
+            return mayChange ? parent : NOT_FOUND;
         }
 
         /** Several threads may replace existing elements for distinct values, each through its own {@code updater}. */
@@ -148,19 +223,6 @@ sealed interface Flow {
             int newHandle = updater.replaceSet(oldHandle, oldSet, newSet);
             if (newHandle != oldHandle) {
                 handles().setInt(value, newHandle);
-            }
-        }
-
-        /** Schedules the owner of {@code value}, after {@link #updateMultiset} has replaced a child's set. */
-        void notifyParent(int value, int oldSet, int newSet) {
-            int parent = edge.domain.getOwner(value);
-            if (parent == NOT_FOUND) {
-                return;
-            }
-            if (mask == null) {
-                target.addInputChange(parent, oldSet, newSet);
-            } else {
-                target.invalidateRow(parent, target.needsRetraction(oldSet, newSet));
             }
         }
     }

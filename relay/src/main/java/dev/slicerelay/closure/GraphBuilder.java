@@ -78,7 +78,7 @@ final class GraphBuilder {
         String stageName = computeName(
                 "stage", keys.stream().map(this::describeLayer).sorted().toList());
         keys.forEach(key -> layerNames.put(key, computeName("layer", stageName, identifyLayer(key))));
-        Stage stage = new Stage(new ArrayList<>());
+        Stage stage = new Stage();
         for (LayerKey key : keys) {
             openNode(
                     Layer.class,
@@ -89,7 +89,7 @@ final class GraphBuilder {
         for (LayerKey key : keys) {
             // The inputs of an existing stage are connected, and are opened only to be retained and bound.
             List<Runnable> connectors = key.isSlice() ? openReferences(key) : openRules(key);
-            if (!stage.layers().isEmpty()) {
+            if (!stage.layers.isEmpty()) {
                 connectors.forEach(Runnable::run);
             }
         }
@@ -146,13 +146,7 @@ final class GraphBuilder {
                 Region.Kind.PLAIN,
                 computeName("multisets", identifyLayer(target), group),
                 region -> new ChildSets(region, edge.domain));
-        return new Flow.ToParent(
-                getLayer(source),
-                getLayer(target),
-                edge,
-                mask,
-                childSets,
-                resources.getWorkers().getWriter());
+        return new Flow.ToParent(getLayer(source), getLayer(target), edge, mask, childSets);
     }
 
     private RuleMask openMask(Rule wholeRule, Rule.BasicSelector selector) {

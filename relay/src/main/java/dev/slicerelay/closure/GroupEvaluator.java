@@ -2,18 +2,17 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.SetMultisets;
+import dev.slicerelay.store.sets.Worker;
 import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates one group of rows of an acyclic layer, on several threads if it is large.
+ * Evaluates one group of a layer's unmarked rows, on several threads if it is large.
  *
- * <p>The rows do not depend on each other, so the workers compute and store their sets concurrently. They then update the
- * parents' multisets, partitioned by parent. The writer alone records the changes and invalidates the dependent rows, for
- * which it reads nothing but this group's arrays.
+ * <p>The workers compute and store the rows' sets, and invalidate the rows that depend on them. They update the parents' multisets
+ * partitioned by parent. The writer alone records the changes, for which it reads nothing but this group's arrays.
  */
 final class GroupEvaluator {
     static final int MAX_ROW_COUNT = 1 << 17;
@@ -40,27 +39,31 @@ final class GroupEvaluator {
         IntArrayList group = new IntArrayList();
         invalidRows.drain(row -> {
             if (group.size() == MAX_ROW_COUNT) {
-                evaluateGroup(layer, group.toIntArray(), null, workers);
+                evaluateGroup(layer, group.toIntArray(), workers);
                 group.clear();
             }
             group.add(row);
         });
-        evaluateGroup(layer, group.toIntArray(), null, workers);
+        evaluateGroup(layer, group.toIntArray(), workers);
     }
 
-    /** Evaluates distinct rows. If {@code inputs} is not null, it has the only changes of their inputs. */
-    static void evaluateGroup(Layer layer, int[] rows, @Nullable InputChanges inputs, WorkerPool workers) {
+    private static void evaluateGroup(Layer layer, int[] rows, WorkerPool workers) {
         GroupEvaluator evaluator = new GroupEvaluator(layer, workers, rows);
-        evaluator.updateSets(inputs);
-        if (evaluator.rowCount == 0) {
-            return;
+        evaluator.updateSets();
+        if (evaluator.rowCount > 0) {
+            layer.internalOutputs.forEach(evaluator::propagateChanges);
+            layer.getNotifiedExternalOutputs().forEach(evaluator::propagateChanges);
         }
-        for (Flow flow : layer.getExternalOutputs()) {
-            if (flow instanceof Flow.ToParent toParent) {
-                evaluator.updateParents(toParent).notifyParents();
-            } else {
-                evaluator.invalidateTargets(flow);
-            }
+    }
+
+    private void propagateChanges(Flow flow) {
+        switch (flow) {
+            case Flow.ToParent toParent -> updateParents(toParent, true);
+            case Flow.Direct direct ->
+                workers.processRanges(
+                        rowCount,
+                        4 * Prefetcher.GROUP_SIZE,
+                        (worker, start, end) -> invalidateTargets(direct, worker, start, end));
         }
     }
 
@@ -70,23 +73,31 @@ final class GroupEvaluator {
                 flow.source(), workers, IntStream.range(fromRow, toRow).toArray());
         Arrays.fill(evaluator.oldSets, SetMultisets.NO_SET);
         flow.source().copySets(fromRow, toRow - fromRow, evaluator.newSets);
-        evaluator.updateParents(flow);
+        evaluator.updateParents(flow, false);
     }
 
     /** Stores and records the new sets, and reduces the group to the rows that have one. */
-    private void updateSets(@Nullable InputChanges inputs) {
+    private void updateSets() {
         SetChanges group = new SetChanges(rows, oldSets, newSets);
-        long[] addresses = new long[rowCount];
+        boolean isCyclic = layer.isCyclic();
         workers.processRanges(rowCount, Prefetcher.GROUP_SIZE, (worker, start, end) -> {
-            layer.updateSets(group, inputs, start, end, worker);
-            for (int index = start; index < end; index++) {
-                addresses[index] = layer.table.index.getAddress(rows[index]);
+            layer.computeSets(group, start, end, worker);
+            if (!isCyclic) {
+                layer.storeSets(group, start, end);
             }
         });
+        // One row of the group may read the set of another.
+        if (isCyclic) {
+            workers.processRanges(
+                    rowCount, 4 * Prefetcher.GROUP_SIZE, (_, start, end) -> layer.storeSets(group, start, end));
+        }
+        boolean isPublished = layer.isPublished();
         int changedCount = 0;
         for (int index = 0; index < rowCount; index++) {
             if (newSets[index] != oldSets[index]) {
-                layer.recordChange(rows[index], addresses[index], oldSets[index]);
+                if (isPublished) {
+                    layer.table.changes.recordSet(rows[index], oldSets[index]);
+                }
                 rows[changedCount] = rows[index];
                 oldSets[changedCount] = oldSets[index];
                 newSets[changedCount++] = newSets[index];
@@ -95,17 +106,20 @@ final class GroupEvaluator {
         rowCount = changedCount;
     }
 
-    private void invalidateTargets(Flow flow) {
-        for (int index = 0; index < rowCount; index++) {
-            if (index % Prefetcher.GROUP_SIZE == 0 && flow instanceof Flow.ToChildren toChildren) {
-                int end = Math.min(rowCount, index + Prefetcher.GROUP_SIZE);
-                toChildren.prefetchChildren(workers.getWriter().prefetcher().startAt(rows, index, end));
+    private void invalidateTargets(Flow.Direct flow, Worker worker, int start, int end) {
+        RowInvalidator invalidator = new RowInvalidator(flow.target(), worker);
+        for (int index = start; index < end; index++) {
+            if (index % Prefetcher.GROUP_SIZE == 0) {
+                flow.prefetchTargets(
+                        worker.prefetcher().startAt(rows, index, Math.min(end, index + Prefetcher.GROUP_SIZE)));
             }
-            flow.propagateChange(rows[index], oldSets[index], newSets[index]);
+            invalidator.setInputChange(oldSets[index], newSets[index]);
+            flow.visitTargets(rows[index], invalidator);
         }
+        invalidator.flushRows();
     }
 
-    private ParentUpdate updateParents(Flow.ToParent flow) {
+    private void updateParents(Flow.ToParent flow, boolean invalidatesParents) {
         int[] values = new int[rowCount];
         workers.processRanges(rowCount, 32 * Prefetcher.GROUP_SIZE, (_, start, end) -> {
             for (int index = start; index < end; index++) {
@@ -114,15 +128,14 @@ final class GroupEvaluator {
         });
         long[] links = new long[rowCount];
         int[] bounds = partitionByValue(values, links);
-        ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), links);
-        flow.childSets().heap.prepareWrites(rowCount);
+        ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), links, invalidatesParents);
+        flow.childSets().heap.prepareWrites(workers.getThreadCountForSets(rowCount));
         workers.processPartitions(bounds, update::updateMultisets);
-        return update;
     }
 
     /** Distributes a {@link ParentUpdate#createLink link} for each row with a value, and returns the partitions' bounds. */
     private int[] partitionByValue(int[] values, long[] links) {
-        int threadCount = WorkerPool.getThreadCount(rowCount);
+        int threadCount = workers.getThreadCountForSets(rowCount);
         int partitionCount = threadCount == 1 ? 1 : PARTITIONS_PER_THREAD * threadCount;
         int[] bounds = new int[partitionCount + 1];
         for (int value : values) {

@@ -11,7 +11,7 @@ import java.util.List;
 record Intersection(List<RuleMask> seeds, List<Flow> flows) {
     /** Returns whether a flow lies on a cycle. */
     boolean isInternal() {
-        return flows.stream().anyMatch(flow -> flow.source().isInSameStage(flow.target()));
+        return flows.stream().anyMatch(Flow::isInternal);
     }
 
     /** As {@link Flow#addInput}. */

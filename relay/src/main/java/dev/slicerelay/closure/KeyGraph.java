@@ -218,8 +218,7 @@ final class KeyGraph implements AutoCloseable {
         tables.removeIf(table -> !usedRegions.contains(table.region));
         resources.getRegions().retainRegions(usedRegions);
         stages = nodesByName.values().stream()
-                .flatMap(node -> node instanceof Layer layer
-                                && layer.equals(layer.stage.layers().getFirst())
+                .flatMap(node -> node instanceof Layer layer && layer.equals(layer.stage.layers.getFirst())
                         ? Stream.of(layer.stage)
                         : Stream.empty())
                 .toList();
@@ -243,6 +242,6 @@ final class KeyGraph implements AutoCloseable {
     @Override
     public void close() {
         tables.forEach(table -> table.changes.close());
-        stages.forEach(stage -> stage.layers().forEach(Layer::close));
+        stages.forEach(stage -> stage.layers.forEach(Layer::close));
     }
 }

@@ -4,16 +4,14 @@ import dev.slicerelay.store.Region;
 import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.Prefetcher;
-import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetStore;
-import dev.slicerelay.store.sets.SetUpdater;
 import dev.slicerelay.store.sets.Worker;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One office set for each row of a table: either the offices that select the row, or those that have it in their slice.
@@ -45,20 +43,18 @@ final class Layer extends GraphNode implements AutoCloseable {
     private final List<Flow> internalInputs = new ArrayList<>();
     private final List<Intersection> externalIntersections = new ArrayList<>();
     private final List<Flow> externalOutputs = new ArrayList<>();
-    private final List<Flow> internalOutputs = new ArrayList<>();
+
+    final List<Flow> internalOutputs = new ArrayList<>();
+    final CycleEvaluator cycles;
 
     private final StoreResources resources;
     private final SetStore sets;
 
-    private final RowSet invalidRows = new RowSet();
-    private final RowSet retractedRows = new RowSet();
-    private final RowSet savedRows = new RowSet();
+    /** The unmarked rows to evaluate. */
+    private RowSet invalidRows = new RowSet();
 
-    /** Applying these is far cheaper than a union of all inputs. */
-    private InputChanges inputChanges = new InputChanges();
-
-    /** In a cyclic layer, each modified row and the set that later stages still know it by. */
-    private SpillArray savedSets;
+    /** The rows of the present round of evaluation, and otherwise empty. */
+    private RowSet evaluatedRows = new RowSet();
 
     /** Creates a layer without inputs, and adds it to {@code table} and {@code stage}. */
     Layer(Region region, TableGraph table, Stage stage, StoreResources resources) {
@@ -68,9 +64,9 @@ final class Layer extends GraphNode implements AutoCloseable {
         this.resources = resources;
         sets = resources.getSets();
         setsByRow = getSetsByRow(region);
-        savedSets = resources.createSpillArray();
+        cycles = new CycleEvaluator(this, resources);
         table.layers.add(this);
-        stage.layers().add(this);
+        stage.layers.add(this);
     }
 
     /** Returns the set ids in the region of a layer. */
@@ -81,7 +77,7 @@ final class Layer extends GraphNode implements AutoCloseable {
     /** Connects a flow whose target is this layer. */
     void addInput(Flow flow) {
         if (connectFlow(flow)) {
-            (isInSameStage(flow.source()) ? internalInputs : externalInputs).add(flow);
+            (flow.isInternal() ? internalInputs : externalInputs).add(flow);
         }
     }
 
@@ -98,6 +94,9 @@ final class Layer extends GraphNode implements AutoCloseable {
     private boolean connectFlow(Flow flow) {
         inputs.add(flow);
         getSourceOutputs(flow).add(flow);
+        if (flow.isInternal()) {
+            stage.addInternalFlow(flow);
+        }
         if (flow instanceof Flow.ToChildren toChildren) {
             toChildren.edge().addFlow(toChildren);
         } else if (flow instanceof Flow.ToParent toParent) {
@@ -126,8 +125,8 @@ final class Layer extends GraphNode implements AutoCloseable {
         }
     }
 
-    private List<Flow> getSourceOutputs(Flow input) {
-        return isInSameStage(input.source()) ? input.source().internalOutputs : input.source().externalOutputs;
+    private static List<Flow> getSourceOutputs(Flow input) {
+        return input.isInternal() ? input.source().internalOutputs : input.source().externalOutputs;
     }
 
     boolean isInSameStage(Layer other) {
@@ -143,11 +142,20 @@ final class Layer extends GraphNode implements AutoCloseable {
         return !internalInputs.isEmpty() || intersections.size() > externalIntersections.size();
     }
 
-    List<Flow> getExternalOutputs() {
-        return externalOutputs;
+    /** Returns whether the layer determines the slices, so that its changes belong to the batch's change set. */
+    boolean isPublished() {
+        return setsByRow.equals(table.rows.sliceSets);
     }
 
-    OfficeSets getSets() {
+    List<Flow> getNotifiedExternalOutputs() {
+        return stage.isLoading() ? List.of() : externalOutputs;
+    }
+
+    Worker getWriter() {
+        return resources.getWorkers().getWriter();
+    }
+
+    SetStore getSets() {
         return sets;
     }
 
@@ -160,64 +168,53 @@ final class Layer extends GraphNode implements AutoCloseable {
         setsByRow.copyInts(firstRow, rowCount, target);
     }
 
-    /** Schedules the row's evaluation, after one of its children has replaced its set. */
-    void addInputChange(int row, int oldSet, int newSet) {
-        if (isCyclic()
-                || sets.keepsUnions()
-                || oldSet == OfficeSets.ALL
-                || newSet == OfficeSets.ALL
-                || !coversRow(row)
-                || !inputChanges.tryAddChange(row, oldSet, newSet)) {
-            invalidateRow(row, needsRetraction(oldSet, newSet));
-        }
-    }
-
     /** Returns the {@code mayLose} argument of {@link #invalidateRow} for an input that changes between two sets. */
-    boolean needsRetraction(int oldSet, int newSet) {
-        return isCyclic() && resources.getUnion().hasLostMembers(oldSet, newSet);
+    boolean needsRetraction(int row, int oldSet, int newSet, Worker worker) {
+        return cycles.isMarked(row) && worker.union().hasLostMembers(oldSet, newSet);
     }
 
-    /** Schedules the row's evaluation. In a cyclic layer, {@code mayLose} must be true if an input lost an office. */
+    /** Schedules the row's evaluation. For a marked row, {@code mayLose} must be true if an input lost an office. */
     void invalidateRow(int row, boolean mayLose) {
         if (!coversRow(row)) {
             return;
         }
-        invalidRows.add(row);
-        if (mayLose && isCyclic()) {
-            retractedRows.add(row);
+        if (cycles.isMarked(row)) {
+            cycles.invalidateRow(row, mayLose);
+        } else {
+            invalidRows.add(row);
         }
     }
 
-    /** Reduces the rows that may lose offices to their external inputs, and returns whether there were any. */
-    boolean retractRows() {
-        boolean hasWork = !retractedRows.isUnused();
-        if (hasWork) {
-            retractedRows.drain(row -> evaluateCyclicRow(row, false));
+    /** Calls {@link #invalidateRow} for each element, which is the complement of a row that may lose offices. Thread-safe. */
+    synchronized void invalidateRows(IntArrayList rows) {
+        for (int index = 0; index < rows.size(); index++) {
+            int row = rows.getInt(index);
+            invalidateRow(Math.max(row, ~row), row < 0);
         }
-        return hasWork;
     }
 
-    /** Evaluates the invalid rows, and returns whether there were any. */
+    void cancelEvaluation(int row) {
+        invalidRows.remove(row);
+    }
+
+    /** States that a cycle of references in this stage may have been closed or opened at {@code row}. */
+    void checkCycles(int row) {
+        if (isCyclic() && !stage.marksAllRows() && coversRow(row)) {
+            cycles.linkedRows.add(row);
+        }
+    }
+
+    /** Evaluates the invalid unmarked rows once, and returns whether there were any. */
     boolean evaluateRows() {
-        applyInputChanges();
-        boolean hasWork = !invalidRows.isUnused();
-        if (hasWork && isCyclic()) {
-            invalidRows.drain(row -> evaluateCyclicRow(row, true));
-        } else if (hasWork) {
-            reserveRows();
-            GroupEvaluator.evaluateRows(this, invalidRows, resources.getWorkers());
+        if (invalidRows.isUnused()) {
+            return false;
         }
-        return hasWork;
-    }
-
-    /** Updates the rows whose inputs have not changed in any other way. */
-    private void applyInputChanges() {
-        if (!inputChanges.isEmpty()) {
-            InputChanges applied = inputChanges;
-            inputChanges = new InputChanges();
-            reserveRows();
-            GroupEvaluator.evaluateGroup(this, applied.groupByRow(invalidRows), applied, resources.getWorkers());
-        }
+        RowSet rows = invalidRows;
+        invalidRows = evaluatedRows;
+        evaluatedRows = rows;
+        reserveRows();
+        GroupEvaluator.evaluateRows(this, rows, resources.getWorkers());
+        return true;
     }
 
     /** Continues a chain of rows to their set ids. */
@@ -230,107 +227,52 @@ final class Layer extends GraphNode implements AutoCloseable {
         sets.prefetchSets(followSets(rows));
     }
 
-    private void evaluateCyclicRow(int row, boolean usesInternalInputs) {
-        int oldSet = getSet(row);
-        int newSet = computeSet(row, oldSet, usesInternalInputs);
-        if (newSet == oldSet) {
-            return;
-        }
-        if (savedRows.add(row)) {
-            sets.retainSet(oldSet);
-            savedSets.add(((long) row << 32) | oldSet);
-        }
-        recordChange(row, table.index.getAddress(row), oldSet);
-        assignSet(row, oldSet, newSet);
-    }
-
-    /** Adds a row whose set changes to the batch's change set, if this layer determines the slices. */
-    void recordChange(int row, long address, int oldSet) {
-        if (setsByRow.equals(table.rows.sliceSets)) {
-            table.changes.recordRow(row, address, oldSet);
-        }
-    }
-
-    /** Allows concurrent {@link #updateSets} calls. A layer without seeds and inputs never stores a set. */
+    /** Allows concurrent {@link #storeSets} calls. A layer without seeds and inputs never stores a set. */
     private void reserveRows() {
         if (!seeds.isEmpty() || !inputs.isEmpty() || !intersections.isEmpty()) {
             setsByRow.reserveLength(Math.min(getRowLimit(), getCoveredRowLimit()));
         }
     }
 
-    /**
-     * Evaluates the elements of {@code group} in [start, end) of an acyclic layer, and stores their sets.
-     *
-     * @param inputs if not null, the only changes of the rows' inputs
-     */
-    void updateSets(SetChanges group, @Nullable InputChanges inputs, int start, int end, Worker worker) {
+    /** Fills in the old and new sets of the unmarked rows of {@code group} in [start, end). */
+    void computeSets(SetChanges group, int start, int end, Worker worker) {
         int[] rows = group.rows();
         // The processor prefetches consecutive rows by itself, unless each has a set of its own.
         if (rows[end - 1] - rows[start] != end - 1 - start || !childSets.isEmpty()) {
             prefetchSets(worker.prefetcher().startAt(rows, start, end));
             table.index.prefetchAddresses(worker.prefetcher().startAt(rows, start, end));
         }
-        for (int index = start; index < end; index++) {
-            group.oldSets()[index] = getSet(rows[index]);
-        }
-        if (inputs == null) {
-            computeUnions(group, start, end, worker);
-        } else {
-            deriveSets(group, inputs, start, end, worker);
-        }
-        for (int index = start; index < end; index++) {
-            if (group.newSets()[index] != group.oldSets()[index]) {
-                setsByRow.setInt(rows[index], group.newSets()[index]);
-            }
-        }
-        sets.replaceReferences(group.oldSets(), group.newSets(), start, end);
-    }
-
-    private void computeUnions(SetChanges group, int start, int end, Worker worker) {
-        int[] rows = group.rows();
-        // A layer that will replace another takes over its equal sets, which saves their memory and their comparison.
-        boolean isPublished = setsByRow.equals(table.rows.sliceSets);
         externalInputs.forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
+        internalInputs.forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
         for (Intersection intersection : intersections) {
             intersection
                     .flows()
                     .forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
         }
+        // A layer that will replace another takes over its equal sets, which saves their memory and their comparison.
+        boolean isPublished = isPublished();
         for (int index = start; index < end; index++) {
-            int oldSet = group.oldSets()[index];
-            addInputs(rows[index], false, worker);
+            int oldSet = getSet(rows[index]);
+            addInputs(rows[index], true, worker);
+            group.oldSets()[index] = oldSet;
             group.newSets()[index] = worker.union()
                     .finishAcyclicUnion(
                             oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
         }
     }
 
-    private void deriveSets(SetChanges group, InputChanges inputs, int start, int end, Worker worker) {
-        int[] losingRows = new int[end - start];
+    /** Stores the results of {@link #computeSets}. */
+    void storeSets(SetChanges group, int start, int end) {
         for (int index = start; index < end; index++) {
-            losingRows[index - start] = inputs.mayLoseOffices(index) ? group.rows()[index] : Slices.NOT_FOUND;
-        }
-        externalInputs.forEach(flow -> flow.prefetchInputs(worker.prefetcher().startAt(losingRows, 0, end - start)));
-        inputs.prefetchSets(start, end, sets, worker.prefetcher());
-        SetUpdater updater = worker.updater();
-        updater.startGroup();
-        for (int index = start; index < end; index++) {
-            updater.startRow(group.oldSets()[index]);
-            inputs.addChanges(index, updater);
-            if (updater.needsInputs()) {
-                addInputs(group.rows()[index], false, worker);
-                updater.takeInputs();
+            if (group.newSets()[index] != group.oldSets()[index]) {
+                setsByRow.setInt(group.rows()[index], group.newSets()[index]);
             }
         }
-        updater.finishGroup(group.newSets(), start);
+        sets.replaceReferences(group.oldSets(), group.newSets(), start, end);
     }
 
-    private int computeSet(int row, int currentSet, boolean usesInternalInputs) {
-        addInputs(row, usesInternalInputs, resources.getWorkers().getWriter());
-        return resources.getUnion().finishUnion(currentSet);
-    }
-
-    private void addInputs(int row, boolean usesInternalInputs, Worker worker) {
+    /** Adds the row's seeds and inputs to the union of {@code worker}. */
+    void addInputs(int row, boolean usesInternalInputs, Worker worker) {
         if (table.index.getAddress(row) == RowImages.ABSENT) {
             return;
         }
@@ -349,49 +291,10 @@ final class Layer extends GraphNode implements AutoCloseable {
         }
     }
 
-    private void assignSet(int row, int oldSet, int newSet) {
-        sets.retainSet(newSet);
-        setsByRow.setInt(row, newSet);
-        propagateChange(internalOutputs, row, oldSet, newSet);
-        sets.releaseSet(oldSet);
-    }
-
-    private static void propagateChange(List<Flow> flows, int row, int oldSet, int newSet) {
-        for (int index = 0; index < flows.size(); index++) {
-            flows.get(index).propagateChange(row, oldSet, newSet);
-        }
-    }
-
-    /** Passes the net changes of a cyclic layer to later stages. A row with unchanged members gets its old set id back. */
-    void publishChanges() {
-        if (savedRows.isUnused()) {
-            return;
-        }
-        for (long index = 0; index < savedSets.size(); index++) {
-            int row = (int) (savedSets.get(index) >>> 32);
-            int savedSet = (int) savedSets.get(index);
-            int currentSet = getSet(row);
-            if (!resources.getUnion().hasEqualMembers(savedSet, currentSet)) {
-                propagateChange(externalOutputs, row, savedSet, currentSet);
-            } else if (savedSet != currentSet) {
-                assignSet(row, currentSet, savedSet);
-            }
-            sets.releaseSet(savedSet);
-        }
-        savedRows.clear();
-        savedSets.close();
-        savedSets = resources.createSpillArray();
-    }
-
-    void clearInvalidRows() {
-        invalidRows.clear();
-    }
-
     /** Evaluates the newly covered rows in [fromRow, toRow), which records no change and notifies no later stage. */
     void loadRows(int fromRow, int toRow) {
         if (isCyclic()) {
-            IntStream.range(fromRow, toRow).forEach(this::loadRow);
-            stage.finishLoad();
+            stage.loadRows(this, fromRow, toRow);
             return;
         }
         reserveRows();
@@ -410,7 +313,9 @@ final class Layer extends GraphNode implements AutoCloseable {
             SetChanges group =
                     new SetChanges(IntStream.range(firstRow, alignedRow + end).toArray());
             for (int start = 0; start < group.rows().length; start += Prefetcher.GROUP_SIZE) {
-                updateSets(group, null, start, Math.min(group.rows().length, start + Prefetcher.GROUP_SIZE), worker);
+                int limit = Math.min(group.rows().length, start + Prefetcher.GROUP_SIZE);
+                computeSets(group, start, limit, worker);
+                storeSets(group, start, limit);
             }
         });
     }
@@ -429,23 +334,8 @@ final class Layer extends GraphNode implements AutoCloseable {
         sets.replaceReferences(new int[newSets.length], newSets, 0, newSets.length);
     }
 
-    private void loadRow(int row) {
-        int oldSet = getSet(row);
-        int newSet = computeSet(row, oldSet, true);
-        if (newSet != oldSet) {
-            assignSet(row, oldSet, newSet);
-        }
-    }
-
-    /** As {@link #evaluateRows}, for a load. */
-    boolean loadInvalidRows() {
-        boolean hasWork = !invalidRows.isUnused();
-        invalidRows.drain(this::loadRow);
-        return hasWork;
-    }
-
     @Override
     public void close() {
-        savedSets.close();
+        cycles.close();
     }
 }

@@ -1,5 +1,6 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.sets.SetStore;
 import dev.slicerelay.store.sets.SetUnion;
 import dev.slicerelay.store.sets.Worker;
 import dev.slicerelay.store.sets.WorkerPool;
@@ -23,16 +24,16 @@ final class LayerDifference {
             int[] newSets = new int[oldSets.length];
             table.sliceSets.copyInts(fromRow, oldSets.length, oldSets);
             layer.copySets(fromRow, newSets.length, newSets);
-            IntArrayList offsets = findDifferences(oldSets, newSets, equalPairs, worker.union());
+            IntArrayList offsets = findDifferences(oldSets, newSets, equalPairs, layer.getSets(), worker.union());
             synchronized (table.changes) {
-                offsets.forEach((int offset) -> table.changes.recordRow(
-                        fromRow + offset, table.index.getAddress(fromRow + offset), oldSets[offset]));
+                offsets.forEach((int offset) -> table.changes.recordSet(fromRow + offset, oldSets[offset]));
             }
         });
     }
 
     /** {@code equalPairs} caches the ids of sets with equal members, because the rows under one parent share both. */
-    private static IntArrayList findDifferences(int[] oldSets, int[] newSets, long[] equalPairs, SetUnion union) {
+    private static IntArrayList findDifferences(
+            int[] oldSets, int[] newSets, long[] equalPairs, SetStore sets, SetUnion union) {
         IntArrayList offsets = new IntArrayList();
         for (int offset = 0; offset < oldSets.length; offset++) {
             long pair = ((long) oldSets[offset] << 32) | newSets[offset];
@@ -40,7 +41,10 @@ final class LayerDifference {
             if (oldSets[offset] == newSets[offset] || equalPairs[entry] == pair) {
                 continue;
             }
-            if (union.hasEqualMembers(oldSets[offset], newSets[offset])) {
+            // The change set compares unions faster.
+            if (!sets.isUnion(oldSets[offset])
+                    && !sets.isUnion(newSets[offset])
+                    && union.hasEqualMembers(oldSets[offset], newSets[offset])) {
                 equalPairs[entry] = pair;
             } else {
                 offsets.add(offset);

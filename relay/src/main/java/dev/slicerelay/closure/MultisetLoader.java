@@ -66,7 +66,7 @@ final class MultisetLoader {
                     offsets.setLong(values[item], index + 1);
                 }
             });
-            childSets.heap.prepareWrites(valueLimit);
+            childSets.heap.prepareWrites(workers.getThreadCountForSets(valueLimit));
             workers.processRanges(valueLimit, VALUES_PER_TASK, (worker, fromValue, toValue) -> {
                 for (int value = fromValue; value < toValue; value++) {
                     long start = value == 0 ? 0 : offsets.getLong(value - 1);

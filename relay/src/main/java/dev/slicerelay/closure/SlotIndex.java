@@ -9,6 +9,7 @@ import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.SetStore;
+import dev.slicerelay.store.sets.SlotMasks;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,7 @@ final class SlotIndex {
                 }
             }
             for (int word = 0; word < words.length; word++) {
-                SlotMapWriter.transposeMatrix(matrices, word * Long.SIZE);
+                SlotMasks.transposeMatrix(matrices, word * Long.SIZE);
             }
             for (int slot = 0; slot < slotLimit; slot++) {
                 rows[slot * WORDS_PER_PAGE + rowWord] = matrices[slot];

@@ -2,12 +2,14 @@ package dev.slicerelay.closure;
 
 import static dev.slicerelay.closure.ChangeSet.BLOCK_SIZE;
 
+import dev.slicerelay.store.sets.SlotMasks;
 import dev.slicerelay.store.sets.SlotWords;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one kind of {@link SlotMaps slot map} for consecutive blocks, and stores equal neighbors once. Not thread-safe. */
 final class SlotMapWriter {
@@ -33,6 +35,7 @@ final class SlotMapWriter {
     private final int[] groupBounds = new int[BLOCK_SIZE + 1];
     private int groupCount;
     private long wideGroups;
+    private @Nullable SlotMasks addedMasks;
     private int[] wordIndexes = {};
     private long[] words = {};
 
@@ -88,6 +91,25 @@ final class SlotMapWriter {
         groupBounds[groupCount] = start + slots.size();
     }
 
+    /** Adds further entries by slot, once for a map. {@code masks} must stay unchanged until {@link #finishMap}. */
+    void addMasks(SlotMasks masks) {
+        addedMasks = masks;
+        long[] elements = masks.getMasks();
+        long union = 0;
+        int bitCount = 0;
+        for (int index = masks.getSlots().size() * Long.SIZE - 1; index >= 0; index--) {
+            union |= elements[index];
+            bitCount += Long.bitCount(elements[index]);
+        }
+        entries |= union;
+        officeChangeCount += bitCount;
+    }
+
+    /** Must follow the removal of the written maps from the output. */
+    void forgetPreviousMap() {
+        previousOffset = SlotMaps.EMPTY;
+    }
+
     /** Returns the sum of the offices of each entry that has been added since {@link #finishMap}. */
     long getOfficeChangeCount() {
         return officeChangeCount;
@@ -96,6 +118,7 @@ final class SlotMapWriter {
     /** Writes the added entries, and returns the offset of their map. */
     int finishMap() {
         if ((entries | laterOfficeMask) == 0) {
+            addedMasks = null;
             return SlotMaps.EMPTY;
         }
         if (!savesSpaceWithWideGroups()) {
@@ -117,6 +140,7 @@ final class SlotMapWriter {
         officeChangeCount = 0;
         groupCount = 0;
         wideGroups = 0;
+        addedMasks = null;
         int length = output.size() - offset;
         long[] elements = output.elements();
         if (previousOffset != SlotMaps.EMPTY
@@ -172,6 +196,10 @@ final class SlotMapWriter {
                 matrixBitCounts[matrix] += Long.bitCount(words[index]);
             }
         }
+        for (int rank = 0; addedMasks != null && rank < addedMasks.getSlots().size(); rank++) {
+            int matrix = findMatrix(addedMasks.getSlots().getWordIndex(rank));
+            matrixSlots[matrix] |= addedMasks.getSlots().getWord(rank);
+        }
         matrices = LongArrays.grow(matrices, usedWordIndexes.size() * Long.SIZE);
         int slotCount = 0;
         for (int matrix = 0; matrix < usedWordIndexes.size(); matrix++) {
@@ -207,22 +235,15 @@ final class SlotMapWriter {
         }
         for (int matrix = 0; matrix < usedWordIndexes.size(); matrix++) {
             if (matrixBitCounts[matrix] >= MIN_TRANSPOSED_BIT_COUNT) {
-                transposeMatrix(matrices, matrix * Long.SIZE);
+                SlotMasks.transposeMatrix(matrices, matrix * Long.SIZE);
             }
         }
-    }
-
-    /** Swaps the off-diagonal quadrants of the matrix at {@code start}, then those of each quadrant, and so on. */
-    static void transposeMatrix(long[] rows, int start) {
-        long lowColumns = 0xFFFF_FFFFL;
-        for (int half = BLOCK_SIZE / 2; half > 0; half /= 2) {
-            for (int pair = 0; pair < BLOCK_SIZE / 2; pair++) {
-                int upper = start + pair + (pair & -half);
-                long difference = ((rows[upper] >>> half) ^ rows[upper + half]) & lowColumns;
-                rows[upper] ^= difference << half;
-                rows[upper + half] ^= difference;
+        for (int rank = 0; addedMasks != null && rank < addedMasks.getSlots().size(); rank++) {
+            int start = (matrixNumbers[addedMasks.getSlots().getWordIndex(rank)] - 1) * Long.SIZE;
+            long[] masks = addedMasks.getMasks();
+            for (int bit = 0; bit < Long.SIZE; bit++) {
+                matrices[start + bit] |= masks[rank * Long.SIZE + bit];
             }
-            lowColumns ^= lowColumns << (half / 2);
         }
     }
 
@@ -238,20 +259,27 @@ final class SlotMapWriter {
         for (int used = 0; used < usedWordIndexes.size(); used++) {
             int wordIndex = usedWordIndexes.getInt(used);
             int matrix = matrixNumbers[wordIndex] - 1;
-            for (long slots = matrixSlots[matrix]; slots != 0; slots &= slots - 1) {
+            long usedSlots = matrixSlots[matrix];
+            if (hasDirectory) {
+                elements[index + 2 * wordIndex] = createDirectoryWord(rank, (int) usedSlots);
+                if (usedSlots >>> 32 != 0) {
+                    elements[index + 2 * wordIndex + 1] =
+                            createDirectoryWord(rank + Integer.bitCount((int) usedSlots), (int) (usedSlots >>> 32));
+                }
+            }
+            for (long slots = usedSlots; slots != 0; slots &= slots - 1) {
                 int bit = Long.numberOfTrailingZeros(slots);
-                int slot = wordIndex * Long.SIZE + bit;
-                if (hasDirectory) {
-                    long word = elements[index + slot / Integer.SIZE];
-                    elements[index + slot / Integer.SIZE] =
-                            (word == 0 ? (long) rank << 32 : word) | (1L << (slot % Integer.SIZE));
-                } else {
-                    elements[index + rank / 2] |= (long) slot << (rank * Integer.SIZE);
+                if (!hasDirectory) {
+                    elements[index + rank / 2] |= (long) (wordIndex * Long.SIZE + bit) << (rank * Integer.SIZE);
                 }
                 elements[masks + rank++] = matrices[matrix * Long.SIZE + bit];
                 matrices[matrix * Long.SIZE + bit] = 0;
             }
         }
+    }
+
+    private static long createDirectoryWord(int firstRank, int slots) {
+        return slots == 0 ? 0 : ((long) firstRank << 32) | Integer.toUnsignedLong(slots);
     }
 
     private void releaseMatrices() {

@@ -1,37 +1,94 @@
 package dev.slicerelay.closure;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A strongly connected component of the graph of layers and flows. Stages run in topological order, so a row of an
- * acyclic stage is evaluated once, from final inputs.
+ * A strongly connected component of the graph of layers and flows. Stages run in topological order, so a row of an acyclic stage is
+ * evaluated once, from final inputs.
  *
- * <p>In a cycle, rows would keep each other's offices alive, so a cyclic stage deletes and re-derives. First, each row
- * with an input that lost an office is reduced to its external inputs, which may retract further rows. Every remaining
- * membership is then well-founded: it is external, or none of the inputs along its old derivation lost it. Second, rows
- * are evaluated until nothing changes, which only adds offices and so ends at the least fixed point.
+ * <p>In a cyclic stage, such as that of a table that references itself, few rows depend on themselves, and {@link CycleFinder} marks
+ * those. The others have exactly one consistent set, so they are evaluated in parallel rounds until none changes. Those rounds
+ * alternate with the {@link CycleEvaluator}s, for which the unmarked rows are constants. No cycle has an unmarked row, so by induction over
+ * the components of the rows this ends at the least fixed point.
  */
-record Stage(List<Layer> layers) {
+final class Stage {
+    final List<Layer> layers = new ArrayList<>();
+
+    private boolean hasFlowsToChildren;
+    private boolean hasFlowsToParents;
+    private @Nullable CycleFinder cycleFinder;
+    private boolean isLoading;
+
+    void addInternalFlow(Flow flow) {
+        hasFlowsToParents |= flow instanceof Flow.ToParent;
+        hasFlowsToChildren |= flow instanceof Flow.ToChildren;
+    }
+
+    /** If offices flow both ways, a single reference can be a cycle, so every row counts as marked. */
+    boolean marksAllRows() {
+        return hasFlowsToChildren && hasFlowsToParents;
+    }
+
+    /** Returns whether later stages must not be notified, because they are not built yet. */
+    boolean isLoading() {
+        return isLoading;
+    }
+
     void propagateChanges() {
-        repeatUntilIdle(Layer::retractRows);
-        repeatUntilIdle(Layer::evaluateRows);
-        layers.forEach(Layer::publishChanges);
-        // Restoring a set id invalidates the row's neighbors, although no members changed.
-        layers.forEach(Layer::clearInvalidRows);
+        if (!hasFlowsToChildren && !hasFlowsToParents) {
+            layers.getFirst().evaluateRows();
+            return;
+        }
+        if (!marksAllRows()) {
+            getCycleFinder().checkLinkedRows();
+        }
+        evaluateUntilIdle();
     }
 
-    /** Propagates the sets of newly covered rows through the cycle, which only adds offices. */
-    void finishLoad() {
-        repeatUntilIdle(Layer::loadInvalidRows);
+    /** Evaluates the newly covered rows in [fromRow, toRow) of a layer of this cyclic stage. */
+    void loadRows(Layer layer, int fromRow, int toRow) {
+        if (!marksAllRows()) {
+            getCycleFinder().checkRows(layer, fromRow, toRow);
+        }
+        for (int row = fromRow; row < toRow; row++) {
+            layer.invalidateRow(row, false);
+        }
+        isLoading = true;
+        evaluateUntilIdle();
+        isLoading = false;
     }
 
-    private void repeatUntilIdle(Predicate<Layer> step) {
+    private CycleFinder getCycleFinder() {
+        if (cycleFinder == null) {
+            cycleFinder = new CycleFinder(layers);
+        }
+        return cycleFinder;
+    }
+
+    private void evaluateUntilIdle() {
         boolean hadWork = true;
         while (hadWork) {
-            hadWork = false;
+            repeatUntilIdle(Layer::evaluateRows);
+            repeatUntilIdle(layer -> layer.cycles.retractRows());
+            hadWork = repeatUntilIdle(layer -> layer.cycles.deriveRows());
+            layers.forEach(layer -> layer.cycles.publishChanges());
+            // Restoring a set id invalidates the row's neighbors, although no members changed.
+            layers.forEach(layer -> layer.cycles.clearInvalidRows());
+        }
+    }
+
+    /** Returns whether {@code step} had any work. */
+    private boolean repeatUntilIdle(Predicate<Layer> step) {
+        for (int round = 0; ; round++) {
+            boolean hadWork = false;
             for (Layer layer : layers) {
                 hadWork |= step.test(layer);
+            }
+            if (!hadWork) {
+                return round > 0;
             }
         }
     }

@@ -81,7 +81,7 @@ final class StoredTable {
         }
         partitions = memory.createPackedArray();
 
-        changes = new TableChanges(resources);
+        changes = new TableChanges(resources, index);
     }
 
     /** Declares that the writes to a table with a synthetic key already have their copy numbers. */

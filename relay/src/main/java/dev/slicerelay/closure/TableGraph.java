@@ -182,15 +182,21 @@ final class TableGraph {
     private void updateDomain(UniqueKeyDomain domain, int row, @Nullable Row columns) {
         int oldValue = domain.getValue(row);
         if (domain.coversRow(row) && domain.updateRow(row, columns)) {
-            invalidateRow(row);
+            invalidateOwner(row);
             if (oldValue != KeyIndex.NOT_FOUND && domain.getOwner(oldValue) != KeyIndex.NOT_FOUND) {
-                invalidateRow(domain.getOwner(oldValue));
+                invalidateOwner(domain.getOwner(oldValue));
             }
             for (Edge edge : domain.edges) {
                 edge.handleOwnerChange(oldValue);
                 edge.handleOwnerChange(domain.getValue(row));
             }
         }
+    }
+
+    /** States that the references to a value of a unique key may lead to {@code row} now, or no longer. */
+    private void invalidateOwner(int row) {
+        invalidateRow(row);
+        layers.forEach(layer -> layer.checkCycles(row));
     }
 
     /** Returns the row's values in {@code threadReader}, or null if it is absent. */

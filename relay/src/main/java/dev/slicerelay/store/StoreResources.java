@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -43,6 +44,10 @@ public final class StoreResources implements AutoCloseable {
     private static final int MAX_PACKED_PAGES_PER_STEP = 1 << 13;
 
     private final Path directory;
+
+    /** The bytes that the store's {@link SpillArray}s may still take outside the heap. */
+    private final AtomicLong spillMemory = new AtomicLong(Runtime.getRuntime().maxMemory() / 4);
+
     private final Lock writeLock;
 
     private final PagedMemory memory = new PagedMemory();
@@ -177,7 +182,7 @@ public final class StoreResources implements AutoCloseable {
     }
 
     public SpillArray createSpillArray() {
-        return new SpillArray(directory);
+        return new SpillArray(directory, spillMemory);
     }
 
     /**

@@ -3,6 +3,8 @@ package dev.slicerelay.closure;
 import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.store.sets.BlockComparer;
+import dev.slicerelay.store.sets.SetStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +69,7 @@ final class SliceStoreChecker {
                 checkVersion(key, change, horizon);
             }
         }
-        assertThat(decodeChanges(changeSet)).isEqualTo(expected);
+        assertThat(decodeChanges(changeSet, expected)).isEqualTo(expected);
         unreleasedBatches.add(new Batch(horizon, changeSet, expected));
         deletedKeys.clear();
     }
@@ -100,7 +102,7 @@ final class SliceStoreChecker {
     void releaseHorizons(long horizon) {
         while (!unreleasedBatches.isEmpty() && unreleasedBatches.getFirst().horizon() <= horizon) {
             Batch batch = unreleasedBatches.removeFirst();
-            assertThat(decodeChanges(batch.changeSet())).isEqualTo(batch.changes());
+            assertThat(decodeChanges(batch.changeSet(), batch.changes())).isEqualTo(batch.changes());
             batch.changes()
                     .forEach((key, change) -> assertThat(sliceStore.findRow(key.table(), key.getKey()))
                             .isEqualTo(change.row()));
@@ -178,7 +180,8 @@ final class SliceStoreChecker {
                 });
     }
 
-    private Map<RowKey, Change> decodeChanges(ChangeSet changes) {
+    /** Omits the entries without an effect that {@code changes} may have beyond the {@code expected} ones. */
+    private Map<RowKey, Change> decodeChanges(ChangeSet changes, Map<RowKey, Change> expected) {
         Map<RowKey, Change> decoded = new HashMap<>();
         long previousOrder = -1;
         for (int entry = 0; entry < changes.size(); entry++) {
@@ -204,6 +207,13 @@ final class SliceStoreChecker {
                             .filter(change -> change.oldState().slots().get(office)
                                     || change.newState().slots().get(office))
                             .count());
+        }
+        if (changes.size() >= BlockComparer.MIN_BATCH_SIZE || ((SetStore) sliceStore.getSets()).keepsUnions()) {
+            decoded.entrySet()
+                    .removeIf(entry -> !expected.containsKey(entry.getKey())
+                            && entry.getValue()
+                                    .oldState()
+                                    .equals(entry.getValue().newState()));
         }
         return decoded;
     }

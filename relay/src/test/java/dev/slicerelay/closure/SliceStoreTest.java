@@ -107,7 +107,7 @@ class SliceStoreTest {
 
     @Test
     void longCycleEntersAndLeavesAsAWhole() {
-        int length = 30_000;
+        int length = 70_000;
         loadOffices(1);
         IntStream.range(0, length).forEach(id -> upsertRow(Entity.KIND, id, 0, (id + 1) % length));
         upsertRow(Entity.PRODUCT, 0, 0, 0, 0);

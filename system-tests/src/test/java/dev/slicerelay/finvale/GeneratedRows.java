@@ -43,7 +43,9 @@ final class GeneratedRows {
         /** Every key but that of the offices is a random uuid. */
         UUID,
         /** Each row has 250 more bytes of text. */
-        WIDE
+        WIDE,
+        /** The rows have only their keys and references. The key graph is that of {@link #FINVALE}, and is built sooner. */
+        NARROW
     }
 
     private static final int POOL_SIZE = 1 << 16;
@@ -86,6 +88,7 @@ final class GeneratedRows {
                     .modInverse(BigInteger.valueOf(rowCounts[index]))
                     .longValue();
             columns.add(new ArrayList<>(table.columns()));
+            columns.getLast().removeIf(column -> shape == Shape.NARROW && column instanceof Value);
             for (int count = 0; shape == Shape.WIDE && count < WIDE_COLUMN_COUNT; count++) {
                 columns.getLast().add(new Value("note_" + count, ValueType.SENTENCE));
             }

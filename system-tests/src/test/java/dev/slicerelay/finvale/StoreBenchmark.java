@@ -58,7 +58,17 @@ public final class StoreBenchmark {
 
     private StoreBenchmark(Path directory, long rowCount, GeneratedRows.Shape shape) {
         this.directory = directory;
-        dataset = new Dataset(new Scale(1, rowCount, 1500, 3, (int) Math.min(300_000, rowCount / 100), 200, 40));
+        int officeCount = Integer.getInteger("benchmark.offices", 1500);
+        dataset = new Dataset(new Scale(
+                1,
+                rowCount,
+                officeCount,
+                3,
+                (int) Math.min(300_000, rowCount / 100),
+                officeCount * 2 / 15,
+                officeCount * 2 / 75,
+                officeCount,
+                officeCount > 1500));
         rows = new GeneratedRows(dataset, shape);
         changes = new GeneratedChanges(dataset, rows);
     }

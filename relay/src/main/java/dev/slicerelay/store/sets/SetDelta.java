@@ -3,42 +3,39 @@ package dev.slicerelay.store.sets;
 import static dev.slicerelay.store.sets.SetStore.FIRST_STORED_SET;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The difference between two sets, in which {@link OfficeSets#ALL} counts as empty, for one thread. The last result is
  * cached, because all rows under one parent change between the same two sets.
  *
  * <p>Two unions mostly have the same parts. Only a slot in which their other parts differ can be lost or gained, and it is
- * unless a common part has it. So only those {@link CandidateSlots} are looked up in the common parts, and the cost follows
- * the offices that the change concerns.
+ * unless a common part has it. So the common parts are read only until all those slots have been found.
  */
 public final class SetDelta {
-    private static final int CANDIDATE_CACHE_SIZE = 16;
 
     /** Up to this many differing offices are looked up one by one. */
-    private static final int MAX_SEARCHED_SLOT_COUNT = 4;
+    private static final int MAX_SEARCHED_SLOT_COUNT = 8;
 
     private final SetStore sets;
     private final DecodedSetCache decodedSets;
+    private final SlotSearch search;
     private final SlotWords lostSlots = new SlotWords();
     private final SlotWords gainedSlots = new SlotWords();
     private final SlotWords keptSlots = new SlotWords();
     private final IntArrayList oldParts = new IntArrayList();
     private final IntArrayList newParts = new IntArrayList();
     private final IntArrayList commonParts = new IntArrayList();
-    private final @Nullable CandidateSlots[] candidateCache = new CandidateSlots[CANDIDATE_CACHE_SIZE];
     private long[] oldWords = {};
     private long[] newWords = {};
+    private long[] commonWords = {};
     private long cachedReclaimCount = -1;
     private int cachedOldSet;
     private int cachedNewSet;
-    private boolean hasAllSlots;
 
     SetDelta(SetStore sets) {
         this.sets = sets;
         decodedSets = new DecodedSetCache(sets);
+        search = new SlotSearch(sets);
     }
 
     DecodedSetCache getDecodedSets() {
@@ -50,27 +47,23 @@ public final class SetDelta {
         compareSets(oldSet, newSet, true);
     }
 
-    /** Without {@code needsAllSlots}, the result may be only a part of a difference. */
-    private void compareSets(int oldSet, int newSet, boolean needsAllSlots) {
-        if (sets.getReclaimCount() != cachedReclaimCount) {
-            cachedReclaimCount = sets.getReclaimCount();
-            Arrays.fill(candidateCache, null);
-        } else if (oldSet == cachedOldSet && newSet == cachedNewSet && (hasAllSlots || !needsAllSlots)) {
-            return;
+    /** As {@link #compareSets}, but returns false without a result if two unions have parts that differ in many offices. */
+    public boolean tryCompareSets(int oldSet, int newSet) {
+        return compareSets(oldSet, newSet, false);
+    }
+
+    private boolean compareSets(int oldSet, int newSet, boolean mayDecodeParts) {
+        if (oldSet == cachedOldSet && newSet == cachedNewSet && sets.getReclaimCount() == cachedReclaimCount) {
+            return true;
         }
-        cachedOldSet = oldSet;
-        cachedNewSet = newSet;
-        hasAllSlots = true;
-        lostSlots.reset(sets.getWordCount());
-        gainedSlots.reset(sets.getWordCount());
+        startResult(oldSet, newSet);
         if (Math.max(oldSet, newSet) < FIRST_STORED_SET) {
             if (oldSet != newSet) {
                 appendSingleton(oldSet, lostSlots);
                 appendSingleton(newSet, gainedSlots);
             }
-        } else if (Math.min(oldSet, newSet) > OfficeSets.ALL && (sets.isUnion(oldSet) || sets.isUnion(newSet))) {
-            hasAllSlots = needsAllSlots;
-            compareUnions(oldSet, newSet);
+        } else if (sets.keepsUnions() && (sets.isUnion(oldSet) || sets.isUnion(newSet))) {
+            return compareUnions(oldSet, newSet, mayDecodeParts);
         } else if (Math.min(oldSet, newSet) < FIRST_STORED_SET
                 || !sets.tryCompareBitmaps(oldSet, newSet, lostSlots, gainedSlots)) {
             decodeSets(oldSet, newSet);
@@ -79,21 +72,22 @@ public final class SetDelta {
                 gainedSlots.appendWord(index, newWords[index] & ~oldWords[index]);
             }
         }
+        return true;
     }
 
-    /**
-     * Overwrites {@code slots} with those that the last {@link #compareSets} has lost and that none of {@code parts} has. Repeated calls for
-     * the same sets take a few instructions for each part that they have seen.
-     */
-    void findUnsupportedSlots(IntArrayList parts, SlotWords slots) {
-        oldParts.clear();
-        newParts.clear();
-        oldParts.add(cachedOldSet);
-        oldParts.add(cachedNewSet);
-        newParts.add(cachedNewSet);
-        slots.reset(sets.getWordCount());
-        keptSlots.reset(sets.getWordCount());
-        findCandidates().computeDifference(parts, true, slots, keptSlots);
+    /** Has the effect of {@link #compareSets} for the sets of one {@code entry} of the block that {@code comparer} has finished. */
+    public void copyResult(int oldSet, int newSet, BlockComparer comparer, int entry) {
+        startResult(oldSet, newSet);
+        comparer.getLosses().copySlots(entry, lostSlots);
+        comparer.getGains().copySlots(entry, gainedSlots);
+    }
+
+    private void startResult(int oldSet, int newSet) {
+        cachedReclaimCount = sets.getReclaimCount();
+        cachedOldSet = oldSet;
+        cachedNewSet = newSet;
+        lostSlots.reset(sets.getWordCount());
+        gainedSlots.reset(sets.getWordCount());
     }
 
     public SlotWords getLostSlots() {
@@ -134,24 +128,32 @@ public final class SetDelta {
         sets.addWords(newSet, newWords);
     }
 
-    private void compareUnions(int oldSet, int newSet) {
+    private boolean compareUnions(int oldSet, int newSet, boolean mayDecodeParts) {
         oldParts.clear();
         newParts.clear();
         commonParts.clear();
-        oldParts.add(oldSet);
-        newParts.add(newSet);
+        if (oldSet > OfficeSets.ALL) {
+            oldParts.add(oldSet);
+        }
+        if (newSet > OfficeSets.ALL) {
+            newParts.add(newSet);
+        }
         boolean isExpanded = true;
         while (isExpanded) {
             moveCommonParts();
             isExpanded = expandUnions(oldParts);
             isExpanded |= expandUnions(newParts);
         }
-        if (hasFewOffices(oldParts) && hasFewOffices(newParts)) {
+        if ((hasFewOffices(oldParts) && hasFewOffices(newParts)) || decodeDifferingParts()) {
             searchCommonParts(oldParts, lostSlots);
             searchCommonParts(newParts, gainedSlots);
+        } else if (mayDecodeParts) {
+            decodeCommonParts();
         } else {
-            findCandidates().computeDifference(commonParts, hasAllSlots, lostSlots, gainedSlots);
+            cachedReclaimCount = -1;
+            return false;
         }
+        return true;
     }
 
     /** Moves the parts that both sorted lists have to {@link #commonParts}. */
@@ -182,8 +184,8 @@ public final class SetDelta {
         for (int index = oldSize - 1; index >= 0 && parts.getInt(index) >= FIRST_STORED_SET; index--) {
             int part = parts.getInt(index);
             if (sets.isUnion(part)) {
+                parts.removeInt(index);
                 sets.appendParts(part, parts);
-                parts.set(index, parts.popInt());
             }
         }
         boolean isExpanded = parts.size() > oldSize;
@@ -201,43 +203,52 @@ public final class SetDelta {
     private void searchCommonParts(IntArrayList singletons, SlotWords slots) {
         for (int index = 0; index < singletons.size(); index++) {
             int slot = SetStore.getSlot(singletons.getInt(index));
-            int part = 0;
-            while (part < commonParts.size() && !sets.containsOffice(commonParts.getInt(part), slot)) {
-                part++;
-            }
-            if (part == commonParts.size()) {
+            if (!search.containsSlot(commonParts, slot)) {
                 slots.appendSlot(slot);
             }
         }
     }
 
-    private CandidateSlots findCandidates() {
-        int entry = (((31 * oldParts.hashCode() + newParts.hashCode()) * 0x9E3779B1) >>> 16) % CANDIDATE_CACHE_SIZE;
-        CandidateSlots candidates = candidateCache[entry];
-        if (candidates == null || !candidates.matchesParts(oldParts, newParts)) {
-            candidates = new CandidateSlots(sets, decodedSets, oldParts, newParts);
-            candidateCache[entry] = candidates;
+    /** Fills {@link #oldWords} and {@link #newWords}. If they differ in few offices, it replaces the parts by those and returns true. */
+    private boolean decodeDifferingParts() {
+        oldWords = sets.clearBitmap(oldWords);
+        newWords = sets.clearBitmap(newWords);
+        oldParts.forEach((int part) -> decodedSets.addWords(part, oldWords));
+        newParts.forEach((int part) -> decodedSets.addWords(part, newWords));
+        oldParts.clear();
+        newParts.clear();
+        for (int index = 0; index < oldWords.length; index++) {
+            for (long word = oldWords[index] ^ newWords[index]; word != 0; word &= word - 1) {
+                if (oldParts.size() + newParts.size() == MAX_SEARCHED_SLOT_COUNT) {
+                    return false;
+                }
+                ((oldWords[index] & Long.lowestOneBit(word)) != 0 ? oldParts : newParts)
+                        .add(SetStore.getSingleton(index * Long.SIZE + Long.numberOfTrailingZeros(word)));
+            }
         }
-        return candidates;
+        return true;
     }
 
-    boolean hasChanges() {
-        return lostSlots.size() + gainedSlots.size() > 0;
-    }
-
-    boolean hasGains() {
-        return gainedSlots.size() > 0;
-    }
-
-    /** Returns the empty set, the set of the only lost office, or {@link OfficeSets#ALL} for several. */
-    int getLostOffices() {
-        if (lostSlots.size() == 0) {
-            return OfficeSets.EMPTY;
+    private void decodeCommonParts() {
+        commonWords = sets.clearBitmap(commonWords);
+        int firstWord = findDifferingWord(0);
+        for (int index = 0; index < commonParts.size() && firstWord < oldWords.length; index++) {
+            decodedSets.addWords(commonParts.getInt(index), commonWords);
+            firstWord = findDifferingWord(firstWord);
         }
-        long word = lostSlots.getWord(0);
-        return lostSlots.size() + Long.bitCount(word) > 2
-                ? OfficeSets.ALL
-                : SetStore.getSingleton(lostSlots.getWordIndex(0) * Long.SIZE + Long.numberOfTrailingZeros(word));
+        for (int index = firstWord; index < oldWords.length; index++) {
+            lostSlots.appendWord(index, oldWords[index] & ~newWords[index] & ~commonWords[index]);
+            gainedSlots.appendWord(index, newWords[index] & ~oldWords[index] & ~commonWords[index]);
+        }
+    }
+
+    /** Returns the first word from {@code fromIndex} on with a slot that only the old or only the new parts have, or the word count. */
+    private int findDifferingWord(int fromIndex) {
+        int index = fromIndex;
+        while (index < oldWords.length && ((oldWords[index] ^ newWords[index]) & ~commonWords[index]) == 0) {
+            index++;
+        }
+        return index;
     }
 
     boolean hasEqualMembers(int oldSet, int newSet) {
@@ -248,7 +259,7 @@ public final class SetDelta {
         if (!sets.keepsUnions()) {
             return sets.hasEqualContent(oldSet, newSet);
         }
-        compareSets(oldSet, newSet, false);
-        return !hasChanges();
+        compareSets(oldSet, newSet);
+        return lostSlots.size() + gainedSlots.size() == 0;
     }
 }

@@ -30,6 +30,9 @@ public final class SetMultisets {
     /** A union pays a cache miss for each stored set of a list, and none for a set of one office. A store that keeps unions bounds their weight instead. */
     private static final int MAX_LISTED_STORED_SETS = 40;
 
+    /** Shared sets stay cached. The counters of more sets than this that are not shared are smaller than those sets, and are read faster. */
+    private static final int MAX_LISTED_UNSHARED_SETS = 4;
+
     private final SetStore sets;
     private final int workerIndex;
     private final SetDelta delta;
@@ -68,13 +71,16 @@ public final class SetMultisets {
         if (!readList(handle)) {
             return counters.replaceSet(handle, removedSet, addedSet);
         }
+        int oldLength = length;
         if (removedSet != NO_SET) {
             removeEntry(removedSet);
         }
         if (addedSet != NO_SET) {
             addEntry(addedSet);
         }
-        return writeList(handle);
+        boolean hasHeavierSet = addedSet >= SetStore.FIRST_STORED_SET
+                && (length > oldLength || sets.getWeight(addedSet) > sets.getWeight(removedSet));
+        return writeList(handle, hasHeavierSet);
     }
 
     /**
@@ -87,12 +93,10 @@ public final class SetMultisets {
                     || (addedSet > OfficeSets.EMPTY && getCount(findEntry(addedSet)) == 1);
         }
         delta.compareSets(removedSet, addedSet);
-        int lost = delta.getLostOffices();
         return removedSet == OfficeSets.ALL
                 || addedSet == OfficeSets.ALL
-                || delta.hasGains()
-                || lost == OfficeSets.ALL
-                || (lost != OfficeSets.EMPTY && !counters.containsOffice(handle, SetStore.getSlot(lost)));
+                || counters.hasLowCounter(handle, delta.getLostSlots(), 0)
+                || counters.hasLowCounter(handle, delta.getGainedSlots(), 1);
     }
 
     /** Returns the handle of a multiset of the ints of {@code source} with indexes in [fromIndex, toIndex). */
@@ -102,16 +106,32 @@ public final class SetMultisets {
         for (int maxLength = getMaxListLength(); index < toIndex && length <= maxLength; index++) {
             addEntry(source.getInt(index));
         }
-        int handle = writeList(0);
+        int handle = writeList(0, true);
         for (; index < toIndex; index++) {
             handle = counters.replaceSet(handle, NO_SET, source.getInt(index));
         }
         return handle;
     }
 
+    public int countSets(int handle) {
+        if (!readList(handle)) {
+            return counters.countSets(handle);
+        }
+        int count = 0;
+        for (int index = 0; index < length; index++) {
+            count += entries[index] < 0 ? 0 : getCount(index);
+        }
+        return count;
+    }
+
     /** Returns whether {@link #replaceSet} reads the members of its sets for this multiset. */
     public boolean hasCounters(int handle) {
         return handle > 0 && heap.getInt(handle, 0) < 0;
+    }
+
+    static int getByteCount(BlockHeap heap, int block) {
+        int length = heap.getInt(block, 0);
+        return length < 0 ? SlotCounters.getByteCount(heap, block) : (1 + length) * Integer.BYTES;
     }
 
     /** Adds the multiset's sets to {@code union}. */
@@ -125,15 +145,20 @@ public final class SetMultisets {
         }
     }
 
-    private boolean needsCounters() {
+    /** Reads the header of each stored set. */
+    private boolean hasTooManyStoredSets() {
         if (sets.keepsUnions()) {
-            return length > getMaxListLength() || sets.computeWeight(entries, length) > SetStore.MAX_WEIGHT;
+            return sets.computeWeight(entries, length) > SetStore.MAX_WEIGHT;
         }
         int storedCount = 0;
-        for (int index = 0; length > MAX_LISTED_STORED_SETS && index < length; index++) {
-            storedCount += entries[index] >= SetStore.FIRST_STORED_SET ? 1 : 0;
+        int unsharedCount = 0;
+        for (int index = 0; length > MAX_LISTED_UNSHARED_SETS && index < length; index++) {
+            if (entries[index] >= SetStore.FIRST_STORED_SET) {
+                storedCount++;
+                unsharedCount += sets.isShared(entries[index]) ? 0 : 1;
+            }
         }
-        return length > getMaxListLength() || storedCount > MAX_LISTED_STORED_SETS;
+        return storedCount > MAX_LISTED_STORED_SETS || unsharedCount > MAX_LISTED_UNSHARED_SETS;
     }
 
     /** Returns the length at which a list is about as large as the smallest useful counters. */
@@ -159,9 +184,10 @@ public final class SetMultisets {
         return length > 0;
     }
 
-    private int writeList(int oldHandle) {
+    private int writeList(int oldHandle, boolean hasHeavierSet) {
         boolean isPacked = isPackable();
-        boolean isList = length > 0 && !isPacked && !needsCounters();
+        boolean isList =
+                length > 0 && !isPacked && length <= getMaxListLength() && !(hasHeavierSet && hasTooManyStoredSets());
         int byteCount = (1 + length) * Integer.BYTES;
         int block = oldHandle;
         if (block > 0) {

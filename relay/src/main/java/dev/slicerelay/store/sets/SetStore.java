@@ -44,6 +44,7 @@ public final class SetStore implements OfficeSets {
     private static final int FIRST_SINGLETON = 2;
     private static final int HEADER_BYTES = 8;
     private static final int FREED_REFERENCE_COUNT = -1;
+    private static final int MIN_SHARED_REFERENCE_COUNT = 4;
     private static final int MIN_RECLAIMED_SET_COUNT = 4096;
     private static final int RECLAIMED_FRACTION_DIVISOR = 16;
     private static final long MAX_SPARE_BYTES = 64L << 20;
@@ -56,6 +57,9 @@ public final class SetStore implements OfficeSets {
     private final IntArrayList drainedSets = new IntArrayList();
     private final IntArrayList releasedParts = new IntArrayList();
     private long reclaimCount;
+
+    /** Null until a union is searched. */
+    private volatile @Nullable LeafFilters leafFilters;
 
     /** Estimates the length of {@link #retired}. */
     private long retiredCount;
@@ -131,17 +135,51 @@ public final class SetStore implements OfficeSets {
         return heap.getInt(set - FIRST_STORED_SET, 1);
     }
 
-    boolean isUnion(int set) {
-        return set >= FIRST_STORED_SET && getDescriptor(set) >>> WEIGHT_SHIFT > 1;
+    public boolean isUnion(int set) {
+        return getWeight(set) > 1;
+    }
+
+    /** Returns 0 for a set that is not stored, and for a negative id. */
+    int getWeight(int set) {
+        return set >= FIRST_STORED_SET ? getDescriptor(set) >>> WEIGHT_SHIFT : 0;
     }
 
     /** Returns the weight of a union of the first {@code count} of {@code parts}. Negative elements count as empty sets. */
     int computeWeight(int[] parts, int count) {
         int weight = 1;
         for (int index = 0; index < count; index++) {
-            weight += parts[index] >= FIRST_STORED_SET ? getDescriptor(parts[index]) >>> WEIGHT_SHIFT : 0;
+            weight += getWeight(parts[index]);
         }
         return weight;
+    }
+
+    LeafFilters getLeafFilters() {
+        LeafFilters filters = leafFilters;
+        return filters != null ? filters : createLeafFilters();
+    }
+
+    private synchronized LeafFilters createLeafFilters() {
+        if (leafFilters == null) {
+            leafFilters = new LeafFilters(this);
+        }
+        return leafFilters;
+    }
+
+    int getMaxPartCount() {
+        return 2 * getWordCount();
+    }
+
+    /** Writes the parts of a stored set to the start of {@code parts} and returns their number, which is 0 unless it is a union. */
+    int copyParts(int set, int[] parts) {
+        int block = set - FIRST_STORED_SET;
+        ByteBuffer chunk = heap.getChunk(block);
+        int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
+        int descriptor = chunk.getInt(offset - Integer.BYTES);
+        int count = descriptor >>> WEIGHT_SHIFT > 1 ? getLength(descriptor) : 0;
+        for (int index = 0; index < count; index++) {
+            parts[index] = chunk.getInt(offset + index * Integer.BYTES);
+        }
+        return count;
     }
 
     void appendParts(int union, IntArrayList parts) {
@@ -249,36 +287,6 @@ public final class SetStore implements OfficeSets {
     /** Ends a chain of set ids at the header and the first members of those sets. */
     public void prefetchHeaders(Prefetcher sets) {
         heap.prefetchBlocks(sets, FIRST_STORED_SET, 1);
-    }
-
-    /**
-     * Writes the heap's index of a word in each cache line that {@link #removeMembers} reads if {@code set} is a bitmap, and returns
-     * the new count of {@code wordIndexes}. That needs room for one more than the words of {@code slots}.
-     */
-    static int listCacheLines(int set, SlotWords slots, int[] wordIndexes, int oldCount) {
-        int count = oldCount;
-        int previous = set - FIRST_STORED_SET;
-        wordIndexes[count++] = previous;
-        for (int rank = 0; rank < slots.size(); rank++) {
-            int word = set - FIRST_STORED_SET + HEADER_BYTES / Long.BYTES + slots.getWordIndex(rank);
-            wordIndexes[count] = word;
-            count += ((previous >>> 3) - (word >>> 3)) >>> 31;
-            previous = word;
-        }
-        return count;
-    }
-
-    /** Removes from {@code slots} the members of a stored set, in a store without unions. */
-    void removeMembers(int set, SlotWords slots) {
-        int block = set - FIRST_STORED_SET;
-        ByteBuffer chunk = heap.getChunk(block);
-        int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
-        int descriptor = chunk.getInt(offset - Integer.BYTES);
-        if ((descriptor & FORM_MASK) == BITMAP) {
-            slots.removeBitmap(chunk, offset, getLength(descriptor));
-        } else {
-            slots.removeList(chunk, offset, getLength(descriptor));
-        }
     }
 
     /** Appends the slots that only {@code oldSet} or only {@code newSet} has, if those stored sets are bitmaps of one length. */
@@ -392,9 +400,9 @@ public final class SetStore implements OfficeSets {
         return FIRST_STORED_SET + block;
     }
 
-    /** Returns whether a stored set has several references. The result may be stale while workers run. */
+    /** Returns whether a stored set belongs to more than a row or two. The result may be stale while workers run. */
     boolean isShared(int set) {
-        return heap.getInt(set - FIRST_STORED_SET, 0) > 1;
+        return heap.getInt(set - FIRST_STORED_SET, 0) >= MIN_SHARED_REFERENCE_COUNT;
     }
 
     public void retainSet(int set) {
@@ -457,8 +465,13 @@ public final class SetStore implements OfficeSets {
             if (drainedSets.isEmpty()) {
                 return;
             }
-            heap.prefetchBlocks(prefetcher.startAt(drainedSets.elements(), 0, drainedSets.size()), FIRST_STORED_SET, 1);
+            heap.prefetchBlocks(
+                    prefetcher.startAt(drainedSets.elements(), 0, drainedSets.size()),
+                    FIRST_STORED_SET,
+                    keepsUnions() ? 3 : 1);
+            releasedParts.clear();
             drainedSets.forEach(this::reclaimSet);
+            releaseParts();
         }
     }
 
@@ -470,11 +483,22 @@ public final class SetStore implements OfficeSets {
         }
         heap.setInt(block, 0, FREED_REFERENCE_COUNT);
         if (isUnion(set)) {
-            releasedParts.clear();
             appendParts(set, releasedParts);
-            releasedParts.forEach(this::releaseSet);
+        } else if (leafFilters != null) {
+            getLeafFilters().removeFilter(set);
         }
         reclaimer.freeBlock(block, getByteCount(getDescriptor(set)));
+    }
+
+    private void releaseParts() {
+        int[] parts = releasedParts.elements();
+        for (int start = 0; start < releasedParts.size(); start += Prefetcher.GROUP_SIZE) {
+            int end = Math.min(releasedParts.size(), start + Prefetcher.GROUP_SIZE);
+            prefetchHeaders(prefetcher.startAt(parts, start, end));
+            for (int index = start; index < end; index++) {
+                releaseSet(parts[index]);
+            }
+        }
     }
 
     /** Returns a number that changes before any set id is reused. */

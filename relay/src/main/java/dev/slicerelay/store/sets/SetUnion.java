@@ -71,16 +71,6 @@ public final class SetUnion {
         }
     }
 
-    /** Returns the added sets, other than the empty one and that of all offices. */
-    IntArrayList getParts() {
-        return parts;
-    }
-
-    /** Returns whether {@link #getParts} has all members of the union. */
-    boolean hasOnlyParts() {
-        return !hasWords && !hasAllOffices;
-    }
-
     void discardInputs() {
         reset(EMPTY);
     }
@@ -132,7 +122,7 @@ public final class SetUnion {
         int weight = sets.computeWeight(parts.elements(), parts.size());
         boolean listsParts = weight == 1
                 ? SetInterner.prefersList(parts.size(), SetStore.getSlot(lastPart) / Long.SIZE + 1)
-                : weight <= SetStore.MAX_WEIGHT && parts.size() <= 2 * sets.getWordCount();
+                : weight <= SetStore.MAX_WEIGHT && parts.size() <= sets.getMaxPartCount();
         return listsParts ? reset(interner.internParts(parts, weight, currentSet)) : finishUnion(currentSet);
     }
 
@@ -158,7 +148,13 @@ public final class SetUnion {
 
     static void sortDistinctParts(IntArrayList parts) {
         int[] elements = parts.elements();
-        Arrays.sort(elements, 0, parts.size());
+        int sortedCount = 1;
+        while (sortedCount < parts.size() && elements[sortedCount - 1] <= elements[sortedCount]) {
+            sortedCount++;
+        }
+        if (sortedCount < parts.size()) {
+            Arrays.sort(elements, 0, parts.size());
+        }
         int count = 1;
         for (int index = 1; index < parts.size(); index++) {
             if (elements[index] != elements[count - 1]) {
@@ -178,6 +174,6 @@ public final class SetUnion {
             return false;
         }
         delta.compareSets(oldSet, newSet);
-        return oldSet == ALL || delta.getLostOffices() != EMPTY;
+        return oldSet == ALL || delta.getLostSlots().size() > 0;
     }
 }

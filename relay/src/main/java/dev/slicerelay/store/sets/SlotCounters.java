@@ -72,10 +72,14 @@ final class SlotCounters {
         return addToCounters(addToCounters(block, 0, delta.getLostSlots(), 0, -1), 0, delta.getGainedSlots(), 0, 0);
     }
 
+    int countSets(int block) {
+        return heap.getInt(block, SET_COUNT);
+    }
+
     private void freeBlocks(int block) {
         if (block != 0) {
             freeBlocks(heap.getInt(block, NEXT_BLOCK));
-            allocator.freeBlock(block, getByteCount(block));
+            allocator.freeBlock(block, getByteCount(heap, block));
         }
     }
 
@@ -128,21 +132,27 @@ final class SlotCounters {
         return block;
     }
 
-    boolean containsOffice(int firstBlock, int slot) {
-        int block = firstBlock;
-        for (int skipped = 0; skipped < (slot >>> 6) / MAX_BLOCK_WORDS && block != 0; skipped++) {
-            block = heap.getInt(block, NEXT_BLOCK);
-        }
-        int index = (slot >>> 6) % MAX_BLOCK_WORDS;
-        long word = 0;
-        if (block != 0 && index < heap.getInt(block, WORD_COUNT)) {
+    /** Returns whether any of {@code slots} has a counter of at most {@code maxCount}, which is 0 or 1. Each must have been counted before. */
+    boolean hasLowCounter(int firstBlock, SlotWords slots, int maxCount) {
+        int rank = 0;
+        for (int block = firstBlock, firstWord = 0; rank < slots.size(); firstWord += MAX_BLOCK_WORDS) {
             ByteBuffer chunk = heap.getChunk(block);
             int wordCount = heap.getInt(block, WORD_COUNT);
-            for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0; plane--) {
-                word |= chunk.getLong(getPlaneOffset(chunk, block, plane, wordCount) + index * Long.BYTES);
+            int planeCount = -heap.getInt(block, PLANE_COUNT);
+            int firstOffset = getPlaneOffset(chunk, block, 0, wordCount) - firstWord * Long.BYTES;
+            for (; rank < slots.size() && slots.getWordIndex(rank) < firstWord + MAX_BLOCK_WORDS; rank++) {
+                long lowSlots = slots.getWord(rank);
+                for (int plane = maxCount; plane < planeCount; plane++) {
+                    lowSlots &=
+                            ~chunk.getLong(firstOffset + (plane * wordCount + slots.getWordIndex(rank)) * Long.BYTES);
+                }
+                if (lowSlots != 0) {
+                    return true;
+                }
             }
+            block = heap.getInt(block, NEXT_BLOCK);
         }
-        return (word & (1L << slot)) != 0 || heap.getInt(firstBlock, ALL_COUNT) > 0;
+        return false;
     }
 
     void addUnion(int firstBlock, SetUnion union) {
@@ -180,7 +190,7 @@ final class SlotCounters {
                     getPlaneOffset(oldChunk, oldBlock, plane, oldWordCount),
                     oldWordCount * Long.BYTES);
         }
-        allocator.freeBlock(oldBlock, getByteCount(oldBlock));
+        allocator.freeBlock(oldBlock, getByteCount(heap, oldBlock));
         return block;
     }
 
@@ -188,7 +198,7 @@ final class SlotCounters {
         return BlockHeap.getOffset(chunk, block) + HEADER_BYTES + plane * wordCount * Long.BYTES;
     }
 
-    private int getByteCount(int block) {
+    static int getByteCount(BlockHeap heap, int block) {
         return HEADER_BYTES - heap.getInt(block, PLANE_COUNT) * heap.getInt(block, WORD_COUNT) * Long.BYTES;
     }
 }

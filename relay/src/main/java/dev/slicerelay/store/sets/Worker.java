@@ -4,10 +4,10 @@ import dev.slicerelay.store.memory.Prefetcher;
 
 /** The buffers and allocators through which one thread updates office sets and multisets. */
 public record Worker(
-        SetUnion union, SetUpdater updater, SetMultisets multisets, SetDelta delta, Prefetcher prefetcher) {
+        SetUnion union, BlockComparer comparer, SetMultisets multisets, SetDelta delta, Prefetcher prefetcher) {
     /** Returns a worker that adds inputs to {@code other}. */
     public Worker withUnion(SetUnion other) {
-        return new Worker(other, updater, multisets, delta, prefetcher);
+        return new Worker(other, comparer, multisets, delta, prefetcher);
     }
 
     /** Returns {@link #multisets} for the handles of {@code heap}, until the next call. */

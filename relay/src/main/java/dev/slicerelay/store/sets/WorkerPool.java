@@ -18,10 +18,15 @@ public final class WorkerPool {
         void accept(Worker worker, int start, int end);
     }
 
+    /** A row whose set is a union costs about this many times as much. */
+    private static final int UNION_COST = 4;
+
+    private final SetStore sets;
     private final BlockHeap setHeap;
     private final List<Worker> workers;
 
     public WorkerPool(SetStore sets) {
+        this.sets = sets;
         setHeap = sets.getHeap();
         workers = IntStream.range(0, ParallelTasks.MAX_THREAD_COUNT)
                 .mapToObj(index -> createWorker(sets, index))
@@ -32,11 +37,7 @@ public final class WorkerPool {
         SetDelta delta = new SetDelta(sets);
         SetUnion union = new SetUnion(sets, delta);
         return new Worker(
-                union,
-                new SetUpdater(sets, delta, union),
-                new SetMultisets(sets, delta, index),
-                delta,
-                new Prefetcher());
+                union, new BlockComparer(sets, delta), new SetMultisets(sets, delta, index), delta, new Prefetcher());
     }
 
     /** Returns the worker of the writer thread. */
@@ -47,6 +48,12 @@ public final class WorkerPool {
     /** Returns the number of threads that {@link #processRanges} uses for {@code itemCount} items. */
     public static int getThreadCount(int itemCount) {
         return Math.clamp(itemCount / MIN_ITEMS_PER_THREAD, 1, ParallelTasks.MAX_THREAD_COUNT);
+    }
+
+    /** As {@link #getThreadCount}, for items that each compute or compare an office set. */
+    public int getThreadCountForSets(int itemCount) {
+        return getThreadCount(
+                sets.keepsUnions() ? (int) Math.min(Integer.MAX_VALUE, (long) UNION_COST * itemCount) : itemCount);
     }
 
     /** Processes the indexes below {@code itemCount} in ranges of at most {@code rangeLength}. */
@@ -74,11 +81,15 @@ public final class WorkerPool {
     }
 
     private void runTasks(int itemCount, int taskCount, ParallelTasks.TaskRunner runner) {
-        int threadCount = Math.min(taskCount, getThreadCount(itemCount));
+        int threadCount = Math.min(taskCount, getThreadCountForSets(itemCount));
         if (threadCount > 1) {
             setHeap.allowConcurrentWrites();
+            ParallelTasks.runTasks(taskCount, threadCount, runner);
+            return;
         }
-        ParallelTasks.runTasks(taskCount, threadCount, runner);
+        for (int task = 0; task < taskCount; task++) {
+            runner.runTask(0, task);
+        }
     }
 
     /** Empties the workers' caches of free blocks, which a checkpoint would otherwise lose. */

@@ -45,6 +45,8 @@ class SetMultisetsTest {
                         ? createRandomSet(random, slotLimit, members)
                         : elements.get(random.nextInt(elements.size()));
             }
+            boolean hadCounters = multisets.hasCounters(handle);
+            BitSet oldUnion = readMembers(computeUnion(handle));
             int removed = removes ? elements.remove(/* index */ random.nextInt(elements.size())) : SetMultisets.NO_SET;
             if (added != SetMultisets.NO_SET) {
                 elements.add(added);
@@ -52,6 +54,12 @@ class SetMultisetsTest {
             handle = multisets.replaceSet(handle, removed, added);
             BitSet expected = new BitSet();
             elements.forEach(set -> expected.or(members.get(set)));
+            if (multisets.hasCounters(handle) && hadCounters) {
+                assertThat(multisets.mayChangeUnion(handle, removed, added)).isEqualTo(!expected.equals(oldUnion));
+            } else if (!expected.equals(oldUnion)) {
+                assertThat(multisets.mayChangeUnion(handle, removed, added)).isTrue();
+            }
+            assertThat(multisets.countSets(handle)).isEqualTo(elements.size());
             assertThat(readMembers(computeUnion(handle))).isEqualTo(expected);
             handle = multisets.replaceSet(handle, SetMultisets.NO_SET, OfficeSets.ALL);
             assertThat(computeUnion(handle)).isEqualTo(OfficeSets.ALL);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.store.memory.PagedMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
@@ -19,6 +20,7 @@ class SetUnionTest {
     private final SetStore sets = new SetStore(memory);
     private final SetDelta delta = new SetDelta(sets);
     private final SetUnion union = new SetUnion(sets, delta);
+    private final BlockComparer comparer = new BlockComparer(sets, delta);
 
     /** A row: its inputs, which are earlier rows, or else its own offices. */
     private static final class Node {
@@ -26,6 +28,8 @@ class SetUnionTest {
         BitSet members = new BitSet();
         int set;
     }
+
+    private record Change(int oldSet, int newSet, BitSet oldMembers, BitSet newMembers) {}
 
     @AfterEach
     void closeMemory() {
@@ -47,14 +51,20 @@ class SetUnionTest {
             nodes.add(node);
         }
         for (int batch = 0; batch < 60; batch++) {
+            List<Change> changes = new ArrayList<>();
             for (Node node : nodes) {
                 BitSet oldMembers = node.members;
                 int oldSet = node.set;
                 evaluateNode(node, random, slotLimit);
                 checkSet(node, random.nextInt(slotLimit));
                 checkDifference(oldSet, oldMembers, node);
+                changes.add(new Change(oldSet, node.set, oldMembers, node.members));
                 sets.retainSet(node.set);
                 sets.releaseSet(oldSet);
+            }
+            for (int block = 0; block < 6; block++) {
+                Collections.shuffle(changes, random);
+                checkBlock(changes.subList(0, 1 + random.nextInt(random.nextBoolean() ? 4 : Long.SIZE)));
             }
             sets.reclaimSets();
         }
@@ -94,11 +104,7 @@ class SetUnionTest {
         BitSet kept = (BitSet) oldMembers.clone();
         kept.and(node.members);
         assertThat(toBitSet(delta.findKeptSlots(oldSet, node.set))).isEqualTo(kept);
-        // The repetitions reach the projections, and the call between them evicts the cached result.
-        for (int count = node.inputs.size() % 3 * 10; count >= 0; count--) {
-            delta.compareSets(OfficeSets.EMPTY, OfficeSets.EMPTY);
-            assertThat(union.hasEqualMembers(oldSet, node.set)).isEqualTo(oldMembers.equals(node.members));
-        }
+        assertThat(union.hasEqualMembers(oldSet, node.set)).isEqualTo(oldMembers.equals(node.members));
         delta.compareSets(oldSet, node.set);
         BitSet before = toBitSet(delta.getLostSlots());
         BitSet after = toBitSet(delta.getGainedSlots());
@@ -106,6 +112,28 @@ class SetUnionTest {
         after.xor(kept);
         assertThat(before).isEqualTo(oldMembers);
         assertThat(after).isEqualTo(node.members);
+    }
+
+    private void checkBlock(List<Change> changes) {
+        for (int entry = 0; entry < changes.size(); entry++) {
+            comparer.addPair(
+                    1L << entry, changes.get(entry).oldSet(), changes.get(entry).newSet());
+        }
+        comparer.finishBlock();
+        for (int entry = 0; entry < changes.size(); entry++) {
+            Change change = changes.get(entry);
+            delta.copyResult(change.oldSet(), change.newSet(), comparer, entry);
+            assertThat(toBitSet(delta.getLostSlots()))
+                    .isEqualTo(subtractSlots(change.oldMembers(), change.newMembers()));
+            assertThat(toBitSet(delta.getGainedSlots()))
+                    .isEqualTo(subtractSlots(change.newMembers(), change.oldMembers()));
+        }
+    }
+
+    private static BitSet subtractSlots(BitSet slots, BitSet removed) {
+        BitSet difference = (BitSet) slots.clone();
+        difference.andNot(removed);
+        return difference;
     }
 
     private BitSet toBitSet(SlotWords slots) {
