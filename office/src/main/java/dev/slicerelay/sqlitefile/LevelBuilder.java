@@ -132,7 +132,9 @@ final class LevelBuilder {
             bounds = Arrays.copyOf(bounds, 8 * keptCount + cellCount + 1);
         }
         if (!isLeaf) {
-            children = Arrays.copyOfRange(children, firstIndex, firstIndex + bounds.length);
+            int[] targetChildren = children.length < bounds.length ? new int[bounds.length] : children;
+            System.arraycopy(children, firstIndex, targetChildren, 0, keptCount);
+            children = targetChildren;
         }
         firstIndex = 0;
         endIndex = keptCount;

@@ -41,7 +41,18 @@ final class PageWriter {
     private static void writeLeafPointers(byte[] page, int pointersOffset, int[] bounds, int fromIndex, int toIndex) {
         int shift = page.length - bounds[fromIndex];
         int pointerOffset = pointersOffset;
-        for (int index = fromIndex + 1; index <= toIndex; index++, pointerOffset += 2) {
+        int index = fromIndex + 1;
+        for (; index + 3 <= toIndex; index += 4, pointerOffset += Long.BYTES) {
+            long pointers = (bounds[index] + shift)
+                    | (long) (bounds[index + 1] + shift) << 16
+                    | (long) (bounds[index + 2] + shift) << 32
+                    | (long) (bounds[index + 3] + shift) << 48;
+            Encoding.LONG_VIEW.set(
+                    page,
+                    pointerOffset,
+                    (pointers & Encoding.EVEN_BYTES) << Byte.SIZE | ((pointers >>> Byte.SIZE) & Encoding.EVEN_BYTES));
+        }
+        for (; index <= toIndex; index++, pointerOffset += 2) {
             Encoding.writeShort(page, pointerOffset, bounds[index] + shift);
         }
     }

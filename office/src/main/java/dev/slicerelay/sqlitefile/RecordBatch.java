@@ -16,6 +16,9 @@ public final class RecordBatch {
     /** The values of a batch then stay in the first-level cache. */
     private static final int TARGET_VALUE_COUNT = 2048;
 
+    /** The size of a batch of entries with two fields. */
+    public static final int MAX_PAIR_COUNT = TARGET_VALUE_COUNT / 2;
+
     private static final byte[] ZEROS = new byte[TARGET_VALUE_COUNT];
 
     // Both arrays are in row order. A byte string's value is its offset in sharedBytes.
@@ -229,6 +232,33 @@ public final class RecordBatch {
             offset = Encoding.prependVarint(target, recordOffset, offset - recordOffset);
             cells.bounds[row + 1] = offset;
         }
+    }
+
+    /**
+     * Replaces the batch with 1 to {@code maxRowCount} entries of a value and a rowid, in an {@code order} of the value alone. Returns false
+     * if a number is negative or large.
+     */
+    public boolean tryEncodeIntegerKeys(
+            long[] keys, long[] rowids, int fromIndex, int maxRowCount, KeyOrder order, boolean isDelete) {
+        if (!order.isAscendingField()) {
+            return false;
+        }
+        startBatch(2, maxRowCount, ownBytes);
+        byte[] target = reserveCells(order, isDelete, rowCount * PackedEntries.MAX_CELL_SIZE);
+        long bits = 0;
+        for (int row = 0, offset = target.length; row < rowCount; row++) {
+            long key = keys[fromIndex + row];
+            long rowid = rowids[fromIndex + row];
+            bits |= key | rowid;
+            if (bits >>> (Integer.SIZE - 1) != 0) {
+                return false;
+            }
+            offset = PackedEntries.prependCell(target, offset, key << 1, rowid << 1);
+            cells.highKeys[row] = key << 1;
+            cells.lowKeys[row] = KeyOrder.ABSENT_FIELD;
+            cells.bounds[row + 1] = offset;
+        }
+        return true;
     }
 
     /** Replaces the batch with 1 to {@code maxRowCount} changes of a rowid table that have no records. */

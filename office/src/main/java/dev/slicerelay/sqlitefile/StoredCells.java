@@ -225,7 +225,7 @@ abstract class StoredCells extends CellList {
     }
 
     final void abbreviateKey(int index) throws IOException {
-        int second = hasFirstIntegers ? readSecondInteger(index) : -1;
+        int second = !hasFirstIntegers ? -1 : hasOneField ? 0 : readSecondInteger(index);
         if (second >= 0) {
             highKeys[index] = 2L * firstIntegers[index];
             lowKeys[index] = hasOneField ? KeyOrder.ABSENT_FIELD : 2L * second;

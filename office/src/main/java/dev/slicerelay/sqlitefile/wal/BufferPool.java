@@ -27,10 +27,18 @@ final class BufferPool {
 
     ByteBuffer acquireBuffer() {
         ByteBuffer free = freeBuffers.poll();
-        return free != null
-                ? free
-                : ByteBuffer.allocateDirect(byteCount + 2 * DirectFile.BLOCK_BYTES)
-                        .alignedSlice(DirectFile.BLOCK_BYTES);
+        if (free != null) {
+            return free;
+        }
+        ByteBuffer hugePage = byteCount == WINDOW_BYTES ? NativeFile.tryAllocateHugePage() : null;
+        if (hugePage == null) {
+            return ByteBuffer.allocateDirect(byteCount + 2 * DirectFile.BLOCK_BYTES)
+                    .alignedSlice(DirectFile.BLOCK_BYTES);
+        }
+        for (int offset = byteCount; offset < hugePage.capacity(); offset += byteCount) {
+            freeBuffers.add(hugePage.slice(offset, byteCount));
+        }
+        return hugePage.slice(0, byteCount);
     }
 
     void releaseBuffer(ByteBuffer buffer) {

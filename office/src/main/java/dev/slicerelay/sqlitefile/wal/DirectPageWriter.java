@@ -31,7 +31,7 @@ public final class DirectPageWriter implements ShadowWriter {
     private List<Range> inFlightRanges = List.of();
     private final Run leafRun = new Run(BufferPool.WINDOWS.acquireBuffer());
     private final Run interiorRun = new Run(INTERIOR_BUFFERS.acquireBuffer());
-    private final IoThread directThread = new IoThread("page-write");
+    private final IoThread directThread;
     private final BitSet writtenLeaves = new BitSet();
     /** The source of the last direct write. */
     private @Nullable ByteBuffer directBuffer;
@@ -101,6 +101,7 @@ public final class DirectPageWriter implements ShadowWriter {
             throws IOException {
         this.files = files;
         this.source = source;
+        directThread = new IoThread("page-write", source.getBudget());
         this.exclusion = exclusion;
         this.pageSize = pageSize;
         file = source.getFile();

@@ -17,10 +17,14 @@ final class IoThread {
     private static final Logger LOG = LoggerFactory.getLogger(IoThread.class);
     private static final long IDLE_TIMEOUT_MILLIS = 500;
 
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
     private final Executor executor;
+    private final IoBudget budget;
     private @Nullable CompletableFuture<Void> pending;
 
-    IoThread(String name) {
+    IoThread(String name, IoBudget budget) {
+        this.budget = budget;
         executor = new ThreadPoolExecutor(
                 0,
                 1,
@@ -30,9 +34,16 @@ final class IoThread {
                 Thread.ofPlatform().daemon().name(name).factory());
     }
 
-    /** Starts {@code action} after the previous one has ended. */
+    /**
+     * Starts {@code action} after the previous one has ended. While other merges can use every core, it runs at once on the caller's thread,
+     * which saves two context switches.
+     */
     void startAction(CheckpointExclusion.FileAction action) throws IOException {
         awaitAction();
+        if (budget.getMergeCount() > CORE_COUNT + CORE_COUNT / 2) {
+            action.run();
+            return;
+        }
         pending = CompletableFuture.runAsync(
                 () -> {
                     try {

@@ -48,6 +48,8 @@ public final class NativeFile implements Closeable {
     private static final short F_UNLCK = 2;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
     private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final int HUGE_PAGE_BYTES = 2 * 1024 * 1024;
     private static final int EINTR = 4;
     private static final int EAGAIN = 11;
     private static final int EACCES = 13;
@@ -68,6 +70,8 @@ public final class NativeFile implements Closeable {
     private static final MemorySegment FADVISE = findFunction("posix_fadvise");
     private static final MemorySegment SYNC_FILE_RANGE = findFunction("sync_file_range");
     private static final MemorySegment GETRUSAGE = findFunction("getrusage");
+    private static final MemorySegment ALIGNED_ALLOC = findFunction("aligned_alloc");
+    private static final MemorySegment MADVISE = findFunction("madvise");
     private static final MemorySegment STRERROR = findFunction("strerror");
 
     /** Receives {@code errno}. Calls of different threads may block at the same time. */
@@ -118,6 +122,19 @@ public final class NativeFile implements Closeable {
         }
     }
 
+    /**
+     * Returns memory that is never freed, and that the kernel backs with one huge page if it can. Direct I/O then pins one page and passes one
+     * segment to the device, in place of one for each 4 KiB.
+     */
+    static @Nullable ByteBuffer tryAllocateHugePage() {
+        long address = invokeFunction(ALIGNED_ALLOC, HUGE_PAGE_BYTES, HUGE_PAGE_BYTES, 0, 0);
+        if (address == 0) {
+            return null;
+        }
+        invokeFunction(MADVISE, address, HUGE_PAGE_BYTES, MADV_HUGEPAGE, 0);
+        return MemorySegment.ofAddress(address).reinterpret(HUGE_PAGE_BYTES).asByteBuffer();
+    }
+
     private static ByteBuffer allocateStruct(int byteCount) {
         return ByteBuffer.allocateDirect(byteCount).order(ByteOrder.nativeOrder());
     }
@@ -141,15 +158,15 @@ public final class NativeFile implements Closeable {
         return ERROR_NUMBER.get().asByteBuffer().order(ByteOrder.nativeOrder()).getInt(0);
     }
 
-    private long invokeFunction(MemorySegment function, long first, long second, long third, long fourth) {
+    private static long invokeFunction(MemorySegment function, long first, long second, long third, long fourth) {
         return invokeFunction(function, first, second, third, fourth, 0);
     }
 
-    private long invokeFunction(MemorySegment function, long first, long second, long third, long fourth, long fifth) {
+    private static long invokeFunction(MemorySegment function, long first, long second, long third, long fourth, long fifth) {
         try {
             return (long) CALL.invokeExact(function, ERROR_NUMBER.get(), first, second, third, fourth, fifth);
         } catch (Throwable e) {
-            throw new IllegalStateException("cannot call the C library for " + path, e);
+            throw new IllegalStateException("cannot call the C library", e);
         }
     }
 

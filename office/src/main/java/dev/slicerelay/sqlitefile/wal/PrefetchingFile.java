@@ -41,13 +41,14 @@ public final class PrefetchingFile implements ReadAheadFile.Source {
     private int[] denseRegionCounts = new int[0];
     private byte[] readCounts = new byte[0];
     private int pageSize;
-    private final IoThread streamThread = new IoThread("page-read");
+    private final IoThread streamThread;
     private @Nullable PageStream stream;
     private DiskSpeed speed = new DiskSpeed();
 
     public PrefetchingFile(NativeFile file, IoBudget budget) {
         this.file = file;
         this.budget = budget;
+        streamThread = new IoThread("page-read", budget);
         buffer = ByteBuffer.allocateDirect(MAX_READ_BYTES);
         file.adviseRange(0, 0, NativeFile.Advice.RANDOM);
     }

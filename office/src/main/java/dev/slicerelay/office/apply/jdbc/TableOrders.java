@@ -110,8 +110,8 @@ final class TableOrders {
             if (access.findUnsupportedReason() != null || !merger.isConnectionUsable()) {
                 return;
             }
-            long rowCount = order.countScatteredRows(table);
-            if (rowCount > 0 && rowCount >= minRowCount) {
+            long rowCount = order.countScatteredRows(table, minRowCount);
+            if (rowCount > 0) {
                 queue.runInTurn(
                         () -> false,
                         () -> convertTable(table, rowCount, access.getPath().toFile()));

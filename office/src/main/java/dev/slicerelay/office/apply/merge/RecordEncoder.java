@@ -27,6 +27,9 @@ interface RecordEncoder {
             implements RecordEncoder {
         @Override
         public void encodeBatch(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
+            if (rowids != null && fields.size() == 1 && tryEncodeIntegerKeys(rows, firstRow, rowids, batch)) {
+                return;
+            }
             batch.startBatch(fields.size() + (rowids == null ? 0 : 1), rows.getRowCount() - firstRow, rows.getArray());
             for (FieldEncoder field : fields) {
                 field.encodeValues(rows, firstRow, batch);
@@ -35,6 +38,14 @@ interface RecordEncoder {
                 batch.setIntegers(fields.size(), rowids.readRowids(rows, firstRow, batch.getRowCount()), firstRow);
             }
             batch.encodeEntries(order, isDelete);
+        }
+
+        private boolean tryEncodeIntegerKeys(RowBlock rows, int firstRow, RowidSource source, RecordBatch batch) {
+            long[] keys = fields.getFirst().findIntegers(rows);
+            int count = Math.min(rows.getRowCount() - firstRow, RecordBatch.MAX_PAIR_COUNT);
+            return keys != null
+                    && batch.tryEncodeIntegerKeys(
+                            keys, source.readRowids(rows, firstRow, count), firstRow, count, order, isDelete);
         }
     }
 

@@ -39,8 +39,8 @@ public final class RowPrefetcher {
     private static final int MIN_ROW_COUNT = 4;
     private static final int MAX_ROW_COUNT = 20_000;
 
-    /** If the process has read less since the start of the last delivery, the next one probably finds its pages in the cache. */
-    private static final long MIN_READ_BYTES = 16 * 1024;
+    /** If the process has read less since the start of the last delivery, the next one probably misses too few pages to repay a second search. */
+    private static final long MIN_READ_BYTES = 64 * 1024;
 
     /** A fast disk serves the reads of a live delivery one by one in less time. */
     private static final long SLOW_DELIVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);

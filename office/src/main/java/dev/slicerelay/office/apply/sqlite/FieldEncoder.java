@@ -87,6 +87,13 @@ public final class FieldEncoder {
         setNulls(rows.getNullRows(index), firstRow, batch);
     }
 
+    /** Returns the column's values if all are integers. Those that are not negative are stored as they are. */
+    public long @Nullable [] findIntegers(RowBlock rows) {
+        return column.kind() == ValueKind.INTEGER && part != AmountPart.DIGITS && rows.getNullRows(index).length == 0
+                ? rows.getValues(index)
+                : null;
+    }
+
     private void encodeDigits(RowBlock rows, int firstRow, RecordBatch batch) {
         for (int row = 0; row < batch.getRowCount(); row++) {
             rows.moveTo(firstRow + row);

@@ -131,10 +131,12 @@ public final class TableOrder {
                 : Optional.empty();
     }
 
-    /** Returns the row count of {@code table} if it is stored in key order and has scattered keys, and otherwise 0. */
-    public long countScatteredRows(Table table) throws SQLException {
+    /** Returns the row count of {@code table} if it is stored in key order and has {@code minRowCount} or more scattered keys, and otherwise 0. */
+    public long countScatteredRows(Table table, long minRowCount) throws SQLException {
         TableName name = dialect.getTableName(table);
-        if (session.hasRows(SELECT_KEY_INDEX, name.name())) {
+        // Deliveries wait meanwhile, and sampling a small table takes far longer than skipping its rows.
+        if (session.hasRows(SELECT_KEY_INDEX, name.name())
+                || !session.hasRows("SELECT 1 FROM (SELECT 1 FROM " + name.toSql() + " LIMIT 1 OFFSET ?)", minRowCount - 1)) {
             return 0;
         }
         List<String> key = SqlText.getColumnNames(table, table.keyColumns());

@@ -16,6 +16,7 @@ final class WriteAheadLog {
     private final DatabaseFiles files;
     private final WalCheckpointer checkpointer;
     private final WriteLock writeLock;
+    private final TransactionTimer timer = new TransactionTimer();
     private boolean primed;
 
     /** The part of {@code PRAGMA data_version} that this connection's page transactions have caused. */
@@ -59,8 +60,11 @@ final class WriteAheadLog {
     }
 
     void beginTransaction() throws SQLException {
+        timer.startTransaction();
         checkpointer.completePassIfDue();
+        timer.endStep(TransactionTimer.Step.CHECKPOINT);
         writeLock.beginTransaction();
+        timer.endStep(TransactionTimer.Step.WRITE_LOCK);
     }
 
     /**
@@ -68,6 +72,7 @@ final class WriteAheadLog {
      * the state that this transaction has read. That never extends the WAL, so an office can open on a full disk.
      */
     void commitTransaction() throws SQLException {
+        timer.endStep(TransactionTimer.Step.STATEMENTS);
         if (primed || !files.mayHaveUnpublishedFrames()) {
             writer.executeUpdate("COMMIT");
             primed = true;
@@ -75,6 +80,7 @@ final class WriteAheadLog {
         } else {
             commitPrimingWrite();
         }
+        timer.endStep(TransactionTimer.Step.COMMIT);
         checkpointer.startPassIfDue();
     }
 
