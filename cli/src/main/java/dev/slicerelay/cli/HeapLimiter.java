@@ -1,8 +1,8 @@
 package dev.slicerelay.cli;
 
-import java.util.concurrent.TimeUnit;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps the heap of an office process near its live size. The serial collector grows the old generation up to the

@@ -13,4 +13,9 @@ public interface ChangeListener {
      */
     @Nullable
     RecordWriter acceptChange(ChangeCursor change, @Nullable RecordReader oldRecord) throws IOException;
+
+    /** Returns true if the next {@code count} changes, which insert new keys, apply as they are and need no {@link #acceptChange}. */
+    default boolean tryAcceptInserts(int count) {
+        return false;
+    }
 }

@@ -125,7 +125,10 @@ final class PackedEntries {
         int rowidSize = SerialTypes.getIntegerSize(rowid);
         // The constants 0 and 1 have no bytes. The header overwrites such a value.
         long numbers = rowidSize == 0 ? value : (long) value << (Byte.SIZE * rowidSize) | rowid;
-        Encoding.LONG_VIEW.set(bytes, endOffset - Long.BYTES, Long.reverseBytes(numbers));
+        // This is Long.reverseBytes, which the C1 compiler would call.
+        numbers = (numbers & Encoding.EVEN_BYTES) << Byte.SIZE | ((numbers >>> Byte.SIZE) & Encoding.EVEN_BYTES);
+        numbers = (numbers & Encoding.EVEN_SHORTS) << Short.SIZE | ((numbers >>> Short.SIZE) & Encoding.EVEN_SHORTS);
+        Encoding.LONG_VIEW.set(bytes, endOffset - Long.BYTES, numbers << Integer.SIZE | numbers >>> Integer.SIZE);
         int offset = endOffset - CELL_HEADER_SIZE - valueSize - rowidSize;
         bytes[offset] = (byte) (endOffset - offset - 1);
         bytes[offset + 1] = CELL_HEADER_SIZE - 1;

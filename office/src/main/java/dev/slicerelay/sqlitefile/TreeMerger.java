@@ -21,6 +21,9 @@ final class TreeMerger {
     /** Bounds the look-ahead that is wasted if a delete ends a sequence of inserts. */
     private static final int MAX_INSERT_COUNT = 64;
 
+    /** Fewer consecutive inserts go to the listener one by one. */
+    private static final int MIN_BULK_INSERT_COUNT = 8;
+
     private final PayloadStore payloads;
     private final KeyOrder order;
     private final int rootPageNumber;
@@ -280,6 +283,15 @@ final class TreeMerger {
                         page.highKeys[cellIndex],
                         page.lowKeys[cellIndex]);
         int index = firstIndex;
+        if (endIndex - firstIndex >= MIN_BULK_INSERT_COUNT) {
+            while (index < endIndex
+                    && block.deleteFlags[index] == 0
+                    && block.getCellSize(index) <= payloads.maxLocalSize) {
+                index++;
+            }
+            index = listener == null || listener.tryAcceptInserts(index - firstIndex) ? index : firstIndex;
+            changes.index = Math.max(firstIndex, index - 1);
+        }
         for (; index < endIndex && block.deleteFlags[index] == 0; index++) {
             changes.index = index;
             RecordWriter substitute = listener == null ? null : listener.acceptChange(changes, null);

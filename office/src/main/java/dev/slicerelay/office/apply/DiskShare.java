@@ -24,6 +24,10 @@ public final class DiskShare implements IoBudget {
     /** Further merges get the same share as this many. */
     private static final int MAX_MERGE_COUNT = 16;
 
+    /** A merge without I/O threads waits for the disk about a third of its time. */
+    private static final int SATURATING_MERGE_COUNT =
+            Math.min(MAX_MERGE_COUNT, 1 + Runtime.getRuntime().availableProcessors() * 3 / 2);
+
     private static final long COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final MachineQueue registry;
@@ -57,6 +61,11 @@ public final class DiskShare implements IoBudget {
     @Override
     public int getMergeCount() {
         return MACHINE_BYTES / getByteCount();
+    }
+
+    @Override
+    public boolean areCoresSaturated() {
+        return getMergeCount() >= SATURATING_MERGE_COUNT;
     }
 
     private int countMerges() throws IOException {

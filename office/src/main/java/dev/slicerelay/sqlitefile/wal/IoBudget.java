@@ -9,6 +9,11 @@ public interface IoBudget {
         return 1;
     }
 
+    /** Returns whether other merges can use every core while this one waits for the disk. */
+    default boolean areCoresSaturated() {
+        return false;
+    }
+
     /** Ends a merge. Another may follow. */
     default void releaseBudget() {}
 }

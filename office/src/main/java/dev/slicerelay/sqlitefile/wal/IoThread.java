@@ -17,8 +17,6 @@ final class IoThread {
     private static final Logger LOG = LoggerFactory.getLogger(IoThread.class);
     private static final long IDLE_TIMEOUT_MILLIS = 500;
 
-    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-
     private final Executor executor;
     private final IoBudget budget;
     private @Nullable CompletableFuture<Void> pending;
@@ -40,7 +38,7 @@ final class IoThread {
      */
     void startAction(CheckpointExclusion.FileAction action) throws IOException {
         awaitAction();
-        if (budget.getMergeCount() > CORE_COUNT + CORE_COUNT / 2) {
+        if (budget.areCoresSaturated()) {
             action.run();
             return;
         }

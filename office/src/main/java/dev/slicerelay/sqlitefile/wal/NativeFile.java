@@ -162,7 +162,8 @@ public final class NativeFile implements Closeable {
         return invokeFunction(function, first, second, third, fourth, 0);
     }
 
-    private static long invokeFunction(MemorySegment function, long first, long second, long third, long fourth, long fifth) {
+    private static long invokeFunction(
+            MemorySegment function, long first, long second, long third, long fourth, long fifth) {
         try {
             return (long) CALL.invokeExact(function, ERROR_NUMBER.get(), first, second, third, fourth, fifth);
         } catch (Throwable e) {

@@ -337,6 +337,12 @@ final class TableMerge implements ChangeListener {
     }
 
     @Override
+    public boolean tryAcceptInserts(int count) {
+        insertCount += isInsertPrepared ? count : 0;
+        return isInsertPrepared;
+    }
+
+    @Override
     public @Nullable RecordWriter acceptChange(ChangeCursor change, @Nullable RecordReader oldRecord)
             throws IOException {
         if (oldRecord == null) {

@@ -136,7 +136,8 @@ public final class TableOrder {
         TableName name = dialect.getTableName(table);
         // Deliveries wait meanwhile, and sampling a small table takes far longer than skipping its rows.
         if (session.hasRows(SELECT_KEY_INDEX, name.name())
-                || !session.hasRows("SELECT 1 FROM (SELECT 1 FROM " + name.toSql() + " LIMIT 1 OFFSET ?)", minRowCount - 1)) {
+                || !session.hasRows(
+                        "SELECT 1 FROM (SELECT 1 FROM " + name.toSql() + " LIMIT 1 OFFSET ?)", minRowCount - 1)) {
             return 0;
         }
         List<String> key = SqlText.getColumnNames(table, table.keyColumns());

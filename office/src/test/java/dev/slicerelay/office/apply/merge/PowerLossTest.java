@@ -44,9 +44,15 @@ class PowerLossTest {
         BESIDE_LOCAL_WRITES,
         /** The index of codes is large enough to be written past the page cache. */
         UNCACHED_BESIDE_LOCAL_WRITES,
+        /** The same without I/O threads. */
+        UNCACHED_AND_SATURATED_BESIDE_LOCAL_WRITES,
         STAGED_BESIDE_LOCAL_WRITES,
         CONVERTED_BESIDE_LOCAL_WRITES,
         LOCKED;
+
+        boolean isUncached() {
+            return name().startsWith("UNCACHED");
+        }
 
         boolean hasLocalWrites() {
             return name().endsWith("BESIDE_LOCAL_WRITES");
@@ -64,7 +70,9 @@ class PowerLossTest {
     @EnumSource
     void keepsEveryAcknowledgedDelivery(Mode mode) throws Exception {
         long minMergedRowCount = mode == Mode.SQL ? OfficeDatabases.NO_PAGE_MERGE : 0;
-        try (SqliteSyncInterceptor _ = new SqliteSyncInterceptor(this::recordSync);
+        try (OtherMerges _ = new OtherMerges(
+                        directory.resolveSibling("queues"), mode == Mode.UNCACHED_AND_SATURATED_BESIDE_LOCAL_WRITES);
+                SqliteSyncInterceptor _ = new SqliteSyncInterceptor(this::recordSync);
                 TestOffice office = new TestOffice(
                         TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString(), minMergedRowCount)) {
             Runnable localWrite = () -> {
@@ -81,7 +89,7 @@ class PowerLossTest {
             if (mode == Mode.STAGED_BESIDE_LOCAL_WRITES) {
                 office.executeSql("CREATE TABLE _litestream_lock (id INTEGER)");
             }
-            for (int round = 0; round < (mode == Mode.UNCACHED_BESIDE_LOCAL_WRITES ? 12 : 30); round++) {
+            for (int round = 0; round < (mode.isUncached() ? 12 : 30); round++) {
                 office.deliverChunks(office.encodeChanges(createChanges(mode)), localWrite);
                 assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on")))
                         .isEmpty();
@@ -135,7 +143,7 @@ class PowerLossTest {
         if (rows.isEmpty()) {
             rows.put(PERMANENT_ID, PERMANENT_ID + "|permanent|saw");
             changes.add("+product|" + rows.get(PERMANENT_ID) + "|null");
-            for (int id = PERMANENT_ID + 1; mode == Mode.UNCACHED_BESIDE_LOCAL_WRITES && id < 8 * PERMANENT_ID; id++) {
+            for (int id = PERMANENT_ID + 1; mode.isUncached() && id < 8 * PERMANENT_ID; id++) {
                 // These codes sort between those of the changing rows, whose changes then rewrite the whole index.
                 rows.put(id, id + "|code" + id % PERMANENT_ID + "-".repeat(150) + id + "|filler");
                 changes.add("+product|" + rows.get(id) + "|null");

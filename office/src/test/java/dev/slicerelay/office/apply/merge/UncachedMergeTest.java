@@ -37,10 +37,17 @@ class UncachedMergeTest {
     private final BitSet storedIds = new BitSet();
 
     @ParameterizedTest
-    @CsvSource({"1024, false, true", "4096, true, true", "65536, true, false"})
-    void mergeStoresWhatSqlStores(int pageSize, boolean hasLocalWrites, boolean isEvicted, @TempDir Path directory)
+    @CsvSource({
+        "1024, false, true, false",
+        "1024, true, true, true",
+        "4096, true, true, false",
+        "65536, true, false, false"
+    })
+    void mergeStoresWhatSqlStores(
+            int pageSize, boolean hasLocalWrites, boolean isEvicted, boolean areCoresSaturated, @TempDir Path directory)
             throws Exception {
-        try (TestOffice merged = openOffice(directory.resolve("merged.db"), pageSize, 0);
+        try (OtherMerges _ = new OtherMerges(directory.resolve("queues"), areCoresSaturated);
+                TestOffice merged = openOffice(directory.resolve("merged.db"), pageSize, 0);
                 TestOffice reference =
                         openOffice(directory.resolve("sql.db"), pageSize, OfficeDatabases.NO_PAGE_MERGE)) {
             for (int delivery = 0; delivery < 4; delivery++) {
