@@ -43,6 +43,11 @@ groups:
           unless on (office) slicerelay_office_state{state="revoked"}
         labels: {severity: critical}
         annotations: {summary: "Office {{ $labels.office }} has lost over half of its rows within an hour"}
+      # A fleet of more than 2,000 devices exports no earlier row count of a healthy one.
+      - alert: SlicerelayRowCountsCollapsed
+        expr: max(slicerelay_collapsed_offices) > 0 and on () sum(max by (state) (slicerelay_offices)) > 2000
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} offices have lost over half of their rows within an hour"}
       - alert: SlicerelayOfficeFailing
         expr: max by (office) (slicerelay_office_state{state="failing"}) == 1
         for: 2m

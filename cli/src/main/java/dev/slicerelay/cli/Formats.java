@@ -16,7 +16,8 @@ final class Formats {
     private Formats() {}
 
     static String formatNumber(long number) {
-        return String.format(Locale.ROOT, "%,d", number);
+        // A table of a large fleet has a million numbers, most of them small.
+        return number >= 0 && number < 1000 ? Long.toString(number) : String.format(Locale.ROOT, "%,d", number);
     }
 
     /** Returns {@code count} and the singular or regular plural of {@code noun}. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.protocol.ApplyReport;
 import dev.slicerelay.admin.Durations;
 import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
@@ -67,9 +68,12 @@ final class StatusCommand extends SourceCommand {
                                         ? selected.contains(office.toDeviceId())
                                         : selectedIds.contains(office.office())))
                         && (states.isEmpty() || states.contains(office.state())));
-        printResult(
-                fleet,
-                Stream.of(
+        printResult(fleet, isJson() ? "" : formatFleet(fleet));
+        return ExitCode.OK;
+    }
+
+    private static String formatFleet(FleetStatus fleet) {
+        return Stream.of(
                                 formatSummary(fleet.summary()),
                                 String.join("\n", fleet.problems()),
                                 Formats.formatWarnings(fleet.warnings()),
@@ -80,8 +84,7 @@ final class StatusCommand extends SourceCommand {
                                 formatOffices(fleet))
                         .filter(section -> !section.isEmpty())
                         .map(String::stripTrailing)
-                        .collect(Collectors.joining("\n\n")));
-        return ExitCode.OK;
+                        .collect(Collectors.joining("\n\n"));
     }
 
     private static OfficeStatus.State parseState(String name) {
@@ -183,7 +186,7 @@ final class StatusCommand extends SourceCommand {
         if (office.silenceMillis() > 0) {
             details.add("silent for " + Durations.formatMillis(office.silenceMillis()));
         }
-        if (office.expectedRowCount() > 0 && office.state() != OfficeStatus.State.LIVE) {
+        if (office.expectedRowCount() >= ApplyReport.MIN_ROW_COUNT && office.state() != OfficeStatus.State.LIVE) {
             details.add("sent " + Formats.formatNumber(office.sentRowCount()) + " of "
                     + Formats.formatCount(office.expectedRowCount(), "row") + ", none applied yet");
         }

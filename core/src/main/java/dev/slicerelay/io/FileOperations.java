@@ -126,7 +126,9 @@ public final class FileOperations {
         Path directory = requireNonNull(target.getParent());
         Path temporary = Files.createTempFile(directory, ".slicerelay", ".tmp");
         try {
-            Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            // With the option SYNC, Files.write would sync after every 8 KiB.
+            Files.write(temporary, content);
+            syncFile(temporary);
             Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporary);

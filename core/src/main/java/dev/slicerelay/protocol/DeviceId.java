@@ -31,6 +31,12 @@ public record DeviceId(String officeId, String device) {
         return index < 0 ? new DeviceId(key, "") : new DeviceId(key.substring(0, index), key.substring(index + 1));
     }
 
+    /** Returns the length of the office id in {@code key}, without allocating. */
+    public static int getOfficeIdLength(String key) {
+        int index = key.lastIndexOf(SEPARATOR);
+        return index < 0 ? key.length() : index;
+    }
+
     /** Returns the value of the device with {@code key}, or else that of its office, or null. */
     public static <T> @Nullable T findValue(Map<String, T> valuesByKey, String key) {
         T value = valuesByKey.get(key);

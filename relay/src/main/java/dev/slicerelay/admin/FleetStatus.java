@@ -1,5 +1,6 @@
 package dev.slicerelay.admin;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -66,6 +67,15 @@ public record FleetStatus(
 
     /** As {@link #read(Source)}, for a caller that repeats it. {@code tokenCache} spares it the tokens while they are unchanged. */
     public static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache) throws SQLException {
+        return read(source, tokenCache, null);
+    }
+
+    /** As {@link #read(Source)}, at a cost that does not follow the fleet's size. It has no other office, not even in its totals. */
+    public static FleetStatus readDevice(Source source, DeviceId device) throws SQLException {
+        return read(source, new AtomicReference<>(TokenSummary.forOffices(List.of(device.officeId()))), Set.of(device.formatKey()));
+    }
+
+    private static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache, @Nullable Set<String> keys) throws SQLException {
         SourceStatus status = SourceStatus.read(source);
         List<PublishedState.RelayRow> relayRows;
         List<PublishedState.OfficeRow> officeRows;
@@ -79,7 +89,7 @@ public record FleetStatus(
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             TokenSummary tokens = refreshTokens(connection, tokenCache);
-            officeRows = PublishedState.readOffices(connection, tokens);
+            officeRows = keys == null ? PublishedState.readOffices(connection, tokens) : PublishedState.readOffices(connection, tokens, keys);
             officeCounts = officeRows.stream()
                     .filter(PublishedState.OfficeRow::connected)
                     .collect(Collectors.groupingBy(office -> requireNonNull(office.relay()), Collectors.counting()));

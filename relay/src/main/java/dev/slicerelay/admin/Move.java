@@ -51,6 +51,10 @@ public record Move(
             long updatedRows,
             @Nullable Delivery delivery,
             String detail) {
+        public Office withoutDetail() {
+            return new Office(office, device, state, gainedRows, lostRows, updatedRows, delivery, "");
+        }
+
         public String formatName() {
             return new DeviceId(office, Objects.requireNonNullElse(device, "")).toString();
         }

@@ -52,12 +52,11 @@ public final class MoveHistory {
      */
     public static List<Move> readMoves(Source source, FleetStatus fleet, @Nullable Long horizon, int limit)
             throws SQLException {
+        if (!isRecorded(source)) {
+            throw new ConfigurationException("moves are recorded from source format 7 on; once every relay runs this release,"
+                    + " raise the format with: slicerelay init --source URL --rules FILE");
+        }
         try (Connection connection = source.getConnection()) {
-            if (!SourceStateStore.hasMoveTables(connection)) {
-                throw new ConfigurationException(
-                        "moves are recorded from source format 7 on; once every relay runs this release,"
-                                + " raise the format with: slicerelay init --source URL --rules FILE");
-            }
             History history = Installation.readHistory(connection);
             List<MoveReport> reports = Sql.queryRows(
                             connection,
@@ -81,6 +80,13 @@ public final class MoveHistory {
             return reports.stream()
                     .map(new MoveHistory(history, fleet.offices(), deliveries)::createMove)
                     .toList();
+        }
+    }
+
+    /** Returns false on source format 6. */
+    public static boolean isRecorded(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return SourceStateStore.hasMoveTables(connection);
         }
     }
 

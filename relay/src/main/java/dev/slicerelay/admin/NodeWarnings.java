@@ -15,6 +15,9 @@ final class NodeWarnings {
             Warning.Kind.OFFICE_NEEDS_UPGRADE,
             "The office program that last connected is too old for the relays. It keeps its rows, and receives changes again once it is upgraded.");
 
+    /** Each office's own status has its warnings too. */
+    private static final int MAX_NAMED_OFFICE_COUNT = 100;
+
     private NodeWarnings() {}
 
     static List<Warning> listWarnings(List<PublishedState.RelayRow> relays, List<PublishedState.OfficeRow> offices) {
@@ -48,6 +51,8 @@ final class NodeWarnings {
     }
 
     private static Warning prependOffices(Warning warning, List<String> officeIds) {
-        return warning.withReporter((officeIds.size() == 1 ? "Office " : "Offices ") + String.join(", ", officeIds));
+        int listedCount = Math.min(officeIds.size(), MAX_NAMED_OFFICE_COUNT);
+        return warning.withReporter((officeIds.size() == 1 ? "Office " : "Offices ") + String.join(", ", officeIds.subList(0, listedCount))
+                + (listedCount == officeIds.size() ? "" : " and " + (officeIds.size() - listedCount) + " more"));
     }
 }

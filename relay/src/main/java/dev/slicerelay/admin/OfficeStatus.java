@@ -148,7 +148,7 @@ public record OfficeStatus(
         return state == State.DISCONNECTED && silenceMillis < HANDOVER_TIMEOUT_MILLIS;
     }
 
-    OfficeStatus redactMessages(String replacement) {
+    public OfficeStatus redactMessages(String replacement) {
         return new OfficeStatus(
                 office,
                 device,

@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class OfficeWaiter {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** While an office of the sample is pending, the pause between readings of all offices is this multiple of one's duration. */
+    private static final int IDLE_FACTOR = 4;
+
+    private static final int SAMPLE_SIZE = 100;
+
     /** An office that has just started, or whose relay has just failed, needs this long to appear as connected. */
     static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -140,7 +145,9 @@ public final class OfficeWaiter {
         OfficeWaiter waiter = new OfficeWaiter(source, officeIds, includesOffline);
         while (true) {
             waiter.updateTarget();
+            long readStartNanos = System.nanoTime();
             Outcome outcome = waiter.readOutcome();
+            long readNanos = System.nanoTime() - readStartNanos;
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             boolean finished;
             if (outcome.complete()) {
@@ -154,7 +161,7 @@ public final class OfficeWaiter {
                 return outcome;
             }
             progress.accept(outcome);
-            Thread.sleep(POLL_INTERVAL.plusMillis(waiter.awaitedIds.size() / 4));
+            waiter.awaitSample(outcome.pending(), Duration.ofNanos(Math.min(IDLE_FACTOR * readNanos, timeout.minus(elapsed).toNanos())));
         }
     }
 
@@ -178,6 +185,27 @@ public final class OfficeWaiter {
             Thread.sleep(POLL_INTERVAL);
         }
         return false;
+    }
+
+    /** Pauses until some of {@code pendingIds} have all applied the target, which is far cheaper to poll than a large fleet. */
+    private void awaitSample(List<String> pendingIds, Duration maxPause) throws SQLException, InterruptedException {
+        long startNanos = System.nanoTime();
+        Set<String> sample = Set.copyOf(pendingIds.stream().limit(SAMPLE_SIZE).toList());
+        while (true) {
+            Thread.sleep(POLL_INTERVAL);
+            if (System.nanoTime() - startNanos >= maxPause.toNanos()) {
+                return;
+            }
+            updateTarget();
+            try (Connection connection = source.getConnection()) {
+                long appliedCount = PublishedState.readSessions(connection, sample).stream()
+                        .filter(office -> office.report().current().horizon() >= target.horizon())
+                        .count();
+                if (isTargetFinal && appliedCount == sample.size()) {
+                    return;
+                }
+            }
+        }
     }
 
     private boolean hasConnectionTimedOut() {

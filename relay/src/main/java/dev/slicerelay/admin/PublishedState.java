@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what relays have published. Of the rows for one office, an open session wins, and then the latest session. */
@@ -22,8 +22,7 @@ final class PublishedState {
     static final String READ_SOME_SESSIONS = READ_SESSIONS + " WHERE office_id = ANY (?::text[])";
 
     /** Numbers sort by value. */
-    static final Comparator<String> KEY_ORDER = Comparator.<String>comparingInt(
-                    key -> DeviceId.parseKey(key).officeId().length())
+    static final Comparator<String> KEY_ORDER = Comparator.comparingInt(DeviceId::getOfficeIdLength)
             .thenComparing(Comparator.naturalOrder());
 
     private PublishedState() {}
@@ -111,7 +110,7 @@ final class PublishedState {
 
     private static List<OfficeRow> addTokens(
             List<OfficeRow> sessions, TokenSummary tokens, Collection<String> keysWithToken) {
-        Map<String, OfficeRow> rows = new TreeMap<>(KEY_ORDER);
+        Map<String, OfficeRow> rows = new HashMap<>();
         sessions.forEach(row -> rows.put(row.id, row));
         for (String key : keysWithToken) {
             rows.compute(
@@ -142,7 +141,7 @@ final class PublishedState {
                                     row.ageMillis,
                                     row.lagAgeMillis));
         }
-        return List.copyOf(rows.values());
+        return rows.values().stream().sorted(Comparator.comparing(OfficeRow::id, KEY_ORDER)).toList();
     }
 
     private static OfficeRow mapOffice(ResultSet row) throws SQLException {

@@ -23,18 +23,26 @@ import org.slf4j.LoggerFactory;
 final class FleetMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FleetMonitor.class);
     private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final Duration MAX_INTERVAL = Duration.ofSeconds(30);
     private static final Duration MAX_AGE = Duration.ofSeconds(10);
-    private static final int MAX_SAMPLE_COUNT = 450;
+
+    /** The pause after a reading is at least this multiple of its duration, which bounds the load from a large fleet. */
+    private static final int IDLE_FACTOR = 4;
+
+    private static final Duration PLOTTED_PERIOD = Duration.ofMinutes(15);
 
     private final Source source;
     private final AtomicReference<TokenSummary> tokenCache = new AtomicReference<>(TokenSummary.NONE);
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("fleet-monitor").daemon().factory());
 
+    // Owned by the timer's thread.
+    private final RowCountPeaks peaks = new RowCountPeaks(System.nanoTime());
+
     // Guarded by this.
     private final Deque<Sample> samples = new ArrayDeque<>();
-    private @Nullable FleetStatus fleet;
-    private long readNanos;
+    private @Nullable FleetSnapshot fleet;
+    private long expiryNanos;
 
     /** One point of the plots. The lags are those of the running offices. */
     record Sample(
@@ -68,12 +76,12 @@ final class FleetMonitor implements AutoCloseable {
     }
 
     void start() {
-        var _ = timer.scheduleWithFixedDelay(this::readFleet, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        timer.execute(this::readFleet);
     }
 
     /** Returns the latest status, or nothing if the source has not answered recently. */
-    synchronized Optional<FleetStatus> findFleet() {
-        return Optional.ofNullable(fleet).filter(_ -> System.nanoTime() - readNanos < MAX_AGE.toNanos());
+    synchronized Optional<FleetSnapshot> findFleet() {
+        return Optional.ofNullable(fleet).filter(_ -> System.nanoTime() - expiryNanos < 0);
     }
 
     synchronized List<Sample> listSamples() {
@@ -86,19 +94,26 @@ final class FleetMonitor implements AutoCloseable {
     }
 
     private void readFleet() {
+        long startNanos = System.nanoTime();
+        long idleNanos = INTERVAL.toNanos();
         try {
-            recordFleet(FleetStatus.read(source, tokenCache));
+            FleetStatus status = FleetStatus.read(source, tokenCache);
+            FleetSnapshot snapshot = FleetSnapshot.fromStatus(status, peaks.findCollapsedKeys(status.offices(), startNanos));
+            idleNanos = Math.clamp(IDLE_FACTOR * (System.nanoTime() - startNanos), idleNanos, MAX_INTERVAL.toNanos());
+            recordFleet(snapshot, Sample.of(status), Math.max(MAX_AGE.toNanos(), 2 * idleNanos));
         } catch (SQLException | RuntimeException e) {
             // The change feed logs an unusable source, and findFleet reports it to the console and the metrics.
             LOG.debug("Cannot read the fleet's status", e);
         }
+        // After close, the rejection only ends this task.
+        var _ = timer.schedule(this::readFleet, idleNanos, TimeUnit.NANOSECONDS);
     }
 
-    private synchronized void recordFleet(FleetStatus latest) {
+    private synchronized void recordFleet(FleetSnapshot latest, Sample sample, long lifetimeNanos) {
         fleet = latest;
-        readNanos = System.nanoTime();
-        samples.add(Sample.of(latest));
-        if (samples.size() > MAX_SAMPLE_COUNT) {
+        expiryNanos = System.nanoTime() + lifetimeNanos;
+        samples.add(sample);
+        while (Math.abs(sample.timeMillis - samples.getFirst().timeMillis) > PLOTTED_PERIOD.toMillis()) {
             samples.removeFirst();
         }
     }

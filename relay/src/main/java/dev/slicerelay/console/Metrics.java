@@ -1,5 +1,7 @@
 package dev.slicerelay.console;
 
+import dev.slicerelay.admin.EdgeStatus;
+import java.util.stream.Stream;
 import dev.slicerelay.admin.DeliveryStatistics;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.NodeOperations;
@@ -21,6 +23,9 @@ final class Metrics {
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
 
+    /** Whether the present scrape has a series for every device and edge. Guarded by this. */
+    private boolean exportsAll;
+
     private Metrics(String nodeKind, NodeOperations operations, DeliveryStatistics statistics) {
         statistics.registerMetrics(registry);
         registerNodeMetrics(nodeKind, operations);
@@ -29,6 +34,7 @@ final class Metrics {
     static Metrics forRelay(NodeOperations operations, DeliveryStatistics statistics, FleetMonitor monitor) {
         Metrics metrics = new Metrics("relay", operations, statistics);
         metrics.registerSourceMetrics(monitor);
+        metrics.registerTotals(monitor);
         metrics.registerEdgeMetrics(monitor);
         metrics.registerOfficeMetrics(monitor);
         return metrics;
@@ -39,7 +45,9 @@ final class Metrics {
         return new Metrics("edge", operations, statistics);
     }
 
-    byte[] formatMetrics() throws IOException {
+    /** Unless {@code includesAll}, a large fleet has series only for the devices and edges that need attention most. */
+    synchronized byte[] formatMetrics(boolean includesAll) throws IOException {
+        exportsAll = includesAll;
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(output, registry.scrape());
         return output.toByteArray();
@@ -118,21 +126,45 @@ final class Metrics {
                 });
     }
 
+    private void registerTotals(FleetMonitor monitor) {
+        addFleetGauge(monitor, "offices", "Devices in each state", (fleet, gauge) -> {
+            for (OfficeStatus.State state : OfficeStatus.State.values()) {
+                gauge.call((double) fleet.summary().officeCounts().getOrDefault(state, 0L), state.name().toLowerCase(Locale.ROOT));
+            }
+        }, "state");
+        addFleetGauge(monitor, "worst_lag_seconds", "The highest lag of any office", (fleet, gauge) -> gauge.call(fleet.summary().worstLagMillis() / 1000.0));
+        addFleetGauge(monitor, "exception_rows", "Parked, held and retained rows of all offices", (fleet, gauge) -> {
+            gauge.call((double) fleet.summary().parkedCount(), "parked");
+            gauge.call((double) fleet.summary().heldCount(), "held");
+            gauge.call((double) fleet.summary().retainedCount(), "retained");
+        }, "state");
+        addSnapshotGauge(monitor, "writes", "Office writes that await the source or an operator", (fleet, gauge) -> {
+            gauge.call((double) fleet.totals().pendingWrites(), "pending");
+            gauge.call((double) fleet.totals().rejectedWrites(), "rejected");
+        }, "state");
+        addSnapshotGauge(monitor, "offices_by_version", "Devices by the release that last connected",
+                (fleet, gauge) -> fleet.totals().versionCounts().forEach((version, count) -> gauge.call((double) count, version)), "version");
+        addSnapshotGauge(monitor, "collapsed_offices", "Devices that have under half of the rows that they had within the last hour",
+                (fleet, gauge) -> gauge.call(fleet.collapsedKeys().size()));
+    }
+
+    private Stream<EdgeStatus> streamEdges(FleetSnapshot fleet) {
+        return fleet.edges().stream().limit(exportsAll ? Long.MAX_VALUE : FleetSnapshot.MAX_LISTED_COUNT);
+    }
+
     private void registerEdgeMetrics(FleetMonitor monitor) {
-        addFleetGauge(
-                monitor,
+        addSnapshotGauge(monitor, 
                 "edge_state",
                 "1 for the edge's current state",
-                (fleet, gauge) -> fleet.edges()
+                (fleet, gauge) -> streamEdges(fleet)
                         .forEach(edge ->
                                 gauge.call(1, edge.name(), edge.state().name().toLowerCase(Locale.ROOT))),
                 "edge",
                 "state");
-        addFleetGauge(
-                monitor,
+        addSnapshotGauge(monitor, 
                 "edge_lag_seconds",
                 "Age of the oldest horizon that the edge lacks, or 0 while it is down",
-                (fleet, gauge) -> fleet.edges().forEach(edge -> gauge.call(edge.lagMillis() / 1000.0, edge.name())),
+                (fleet, gauge) -> streamEdges(fleet).forEach(edge -> gauge.call(edge.lagMillis() / 1000.0, edge.name())),
                 "edge");
     }
 
@@ -187,11 +219,10 @@ final class Metrics {
             String help,
             BiConsumer<OfficeStatus, GaugeWithCallback.Callback> reader,
             String... labelNames) {
-        addFleetGauge(
-                monitor,
+        addSnapshotGauge(monitor, 
                 "office_" + name,
                 help,
-                (fleet, gauge) -> fleet.offices().forEach(office -> reader.accept(office, gauge)),
+                (fleet, gauge) -> (exportsAll ? fleet.status().offices().stream() : fleet.streamExportedOffices()).forEach(office -> reader.accept(office, gauge)),
                 labelNames);
     }
 
@@ -201,6 +232,10 @@ final class Metrics {
             String help,
             BiConsumer<FleetStatus, GaugeWithCallback.Callback> reader,
             String... labelNames) {
+        addSnapshotGauge(monitor, name, help, (fleet, gauge) -> reader.accept(fleet.status(), gauge), labelNames);
+    }
+
+    private void addSnapshotGauge(FleetMonitor monitor, String name, String help, BiConsumer<FleetSnapshot, GaugeWithCallback.Callback> reader, String... labelNames) {
         addGauge(name, help, gauge -> monitor.findFleet().ifPresent(fleet -> reader.accept(fleet, gauge)), labelNames);
     }
 

@@ -1,5 +1,6 @@
 package dev.slicerelay.console;
 
+import java.util.Optional;
 import dev.slicerelay.model.ConfigurationException;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,10 @@ import java.util.Map;
  * @param confidential whether the connection uses TLS or comes from the loopback interface
  */
 record Request(String path, Map<String, List<String>> parameters, String authorization, boolean confidential) {
+    Optional<String> findParameter(String name) {
+        return parameters.getOrDefault(name, List.of()).stream().findFirst();
+    }
+
     String getParameter(String name) {
         List<String> values = parameters.getOrDefault(name, List.of());
         if (values.size() != 1) {

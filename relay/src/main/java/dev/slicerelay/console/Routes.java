@@ -1,10 +1,13 @@
 package dev.slicerelay.console;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Set;
+import java.util.Optional;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.NodeOperations;
 import dev.slicerelay.admin.OfficeLedger;
-import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
@@ -23,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The console's resources. Anything that can contain a row's key or value needs the administrator's password. */
 final class Routes {
+    private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
     private static final String BEARER_PREFIX = "Bearer ";
-    private static final String REDACTED = "Sign in to see the message.";
     private static final Pattern ASSET_PATH = Pattern.compile("/([a-z]+\\.(html|css|js|svg))");
     private static final Map<String, String> CONTENT_TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
@@ -34,12 +37,13 @@ final class Routes {
     private final RelayOperations operations;
     private final FleetMonitor monitor;
     private final Metrics metrics;
+    private final MoveCache moves;
 
     private record FleetView(
             boolean confidential,
             boolean canCheckPassword,
             boolean signedIn,
-            @Nullable FleetStatus fleet,
+            @Nullable FleetPage fleet,
             List<FleetMonitor.Sample> samples) {}
 
     Routes(
@@ -53,6 +57,7 @@ final class Routes {
         this.operations = operations;
         this.monitor = monitor;
         this.metrics = metrics;
+        moves = new MoveCache(source);
     }
 
     /** A relay that waits for its source must not be restarted. */
@@ -69,7 +74,7 @@ final class Routes {
             case "/livez", "/healthz" -> Response.ofText(200, "ok");
             case "/readyz" ->
                 operations.getState().ready() ? Response.ofText(200, "ready") : Response.ofText(503, "not ready");
-            case "/metrics" -> new Response(200, Metrics.CONTENT_TYPE, metrics.formatMetrics());
+            case "/metrics" -> new Response(200, Metrics.CONTENT_TYPE, metrics.formatMetrics(request.findParameter("offices").equals(Optional.of("all"))));
             default -> Response.ofText(404, "not found; an edge serves only /metrics, /livez and /readyz");
         };
     }
@@ -78,6 +83,7 @@ final class Routes {
         return switch (request.path()) {
             case "/livez", "/healthz", "/readyz", "/metrics" -> handleMonitoring(request, operations, metrics);
             case "/api/fleet" -> getFleet(request);
+            case "/api/moves" -> getMoves(request);
             case "/api/ledger" -> readRowData(request, () -> readLedger(findDevice(request)));
             case "/api/exceptions" ->
                 readRowData(
@@ -122,14 +128,14 @@ final class Routes {
         String name = request.getParameter("office");
         return monitor.findFleet().stream()
                 .flatMap(fleet -> fleet.offices().stream())
-                .map(OfficeStatus::toDeviceId)
-                .filter(device -> device.toString().equals(name))
+                .filter(office -> office.name().equals(name))
+                .map(office -> office.status().toDeviceId())
                 .findFirst()
                 .orElseGet(() -> new DeviceId(name, ""));
     }
 
     private OfficeLedger readLedger(DeviceId device) throws SQLException {
-        FleetStatus status = FleetStatus.read(source);
+        FleetStatus status = FleetStatus.readDevice(source, device);
         Position position = status.getPosition(device.formatKey());
         return OfficeLedger.read(
                 source, status, device, operations.countLedgerRows(device, position), operations.listTables());
@@ -137,11 +143,24 @@ final class Routes {
 
     private Response getFleet(Request request) {
         boolean signedIn = isSignedIn(request);
-        FleetStatus fleet = monitor.findFleet()
-                .map(status -> signedIn ? status : status.redactMessages(REDACTED))
+        FleetPage fleet = monitor.findFleet()
+                .map(snapshot -> FleetPage.fromRequest(snapshot, request, signedIn))
                 .orElse(null);
         return Response.ofJson(new FleetView(
                 request.confidential(), !authenticator.isExpired(), signedIn, fleet, monitor.listSamples()));
+    }
+
+    private Response getMoves(Request request) {
+        FleetSnapshot fleet = monitor.findFleet().orElse(null);
+        try {
+            if (fleet != null) {
+                Set<String> officeIds = request.findParameter("office").map(_ -> Set.of(findDevice(request).officeId())).orElse(Set.of());
+                return Response.ofJson(moves.listMoves(fleet.status(), officeIds, isSignedIn(request)));
+            }
+        } catch (SQLException | ConfigurationException e) {
+            LOG.debug("Cannot read the moves", e);
+        }
+        return Response.ofText(503, "This relay cannot read the source.");
     }
 
     private static Response readAsset(String path) throws IOException {

@@ -1,10 +1,15 @@
-import { createBadge, createElement, createFigure, createTable, getElement, setContent } from './dom.js';
+import { createBadge, createElement, createFigure, createNote, createTable, getElement, setContent } from './dom.js';
 import { formatBytes, formatCount, formatMillis, formatNumber, formatState } from './format.js';
 import { renderPlot } from './plot.js';
-import { describeActivity, formatOfficeState, getLagSeverity, getOfficeSeverity, getStateSeverity } from './states.js';
+import {
+  describeActivity,
+  describeWrites,
+  formatOfficeState,
+  getLagSeverity,
+  getNodeSeverity,
+  getOfficeUrl,
+} from './states.js';
 
-const INITIAL_ROW_COUNT = 50;
-const ID_COLLATOR = new Intl.Collator('en', { numeric: true });
 const SEVERITY_LABELS = {
   bad: 'not receiving',
   warning: 'degraded',
@@ -13,11 +18,10 @@ const SEVERITY_LABELS = {
   inactive: 'inactive',
 };
 
-const getOfficeUrl = (office) => `#${new URLSearchParams({ office: office.office })}`;
-
 const RELAY_COLUMNS = [
   ['Relay', (relay) => relay.address],
-  ['State', ({ state }) => createBadge(formatState(state), getStateSeverity(state))],
+  ['State', ({ state }) => createBadge(formatState(state), getNodeSeverity(state))],
+  ['Version', (relay) => relay.version ?? '–'],
   ['Lag', (relay) => (relay.state === 'ready' ? formatMillis(relay.lagMillis) : '–'), 'number'],
   ['Horizon', (relay) => formatNumber(relay.horizon), 'number'],
   ['Offices', (relay) => formatNumber(relay.officeCount), 'number'],
@@ -30,14 +34,14 @@ const RELAY_COLUMNS = [
 const EDGE_COLUMNS = [
   ['Edge', (edge) => edge.address],
   ['Scope', (edge) => (edge.region === null ? `office ${edge.office}` : `region ${edge.region}`)],
-  ...RELAY_COLUMNS.filter(([title]) => ['State', 'Lag', 'Offices', 'Rows'].includes(title)),
+  ...RELAY_COLUMNS.filter(([title]) => ['State', 'Version', 'Lag', 'Offices', 'Rows'].includes(title)),
   ['Parent', (edge) => edge.parent],
-  ['Detail', (edge) => edge.detail],
+  ['Detail', describeEdge],
 ];
 
-const OFFICE_COLUMNS = [
-  ['Office', (office) => createElement('a', { href: getOfficeUrl(office) }, office.office)],
-  ['State', (office) => createBadge(formatOfficeState(office), getOfficeSeverity(office))],
+export const OFFICE_COLUMNS = [
+  ['Office', (office) => createElement('a', { href: getOfficeUrl(office.name) }, office.name)],
+  ['State', (office) => createBadge(formatOfficeState(office), office.severity)],
   ['Lag', (office) => (office.relay ? formatMillis(office.lagMillis) : '–'), 'number'],
   ['Rows', (office) => formatNumber(office.rowCount), 'number wide-only'],
   [
@@ -47,37 +51,53 @@ const OFFICE_COLUMNS = [
   ],
   ['Held', (office) => formatNumber(office.heldCount), 'number wide-only'],
   ['Retained', (office) => formatNumber(office.retainedCount), 'number wide-only'],
+  ['Writes', (office) => describeWrites(office) || '–', 'wide-only'],
+  ['Version', (office) => office.version ?? '–', 'wide-only'],
   ['Relay', (office) => (office.connected ? office.relay : '–'), 'wide-only'],
   ['Detail', describeActivity],
 ];
 
-function renderFigures({ summary, source, relays, offices }) {
-  const expected = offices.filter((office) => office.state !== 'revoked');
-  const connected = expected.filter((office) => office.connected);
-  const missingCount = expected.length - connected.length;
+function describeEdge({ detail, lacksRevocations, lacksPauses, refusedOffices }) {
+  return [
+    detail,
+    lacksRevocations ? 'lacks a revocation' : '',
+    lacksPauses ? 'lacks a pause' : '',
+    refusedOffices.length > 0 ? `turns away ${formatCount(refusedOffices.length, 'office')}` : '',
+  ]
+    .filter(Boolean)
+    .join('; ');
+}
+
+function renderFigures({ status: { summary, source, relays }, totals }) {
+  const missingCount = totals.deviceCount - totals.connectedCount;
   const readyCount = relays.filter((relay) => relay.state === 'ready').length;
-  const runningLagMillis = expected.reduce((lag, office) => Math.max(lag, office.running ? office.lagMillis : 0), 0);
-  const sumProperty = (property) => expected.reduce((sum, office) => sum + office[property], 0);
+  const hasDevices = totals.deviceCount > totals.officeCount;
   const oldest = source.oldestTransaction;
   setContent(
     'fleet-figures',
     createFigure(
-      'Offices connected',
-      `${formatNumber(connected.length)} / ${formatNumber(expected.length)}`,
-      `${formatNumber(missingCount)} not connected`,
+      hasDevices ? 'Devices connected' : 'Offices connected',
+      `${formatNumber(totals.connectedCount)} / ${formatNumber(totals.deviceCount)}`,
+      hasDevices ? `of ${formatCount(totals.officeCount, 'office')}` : `${formatNumber(missingCount)} not connected`,
       missingCount > 0 ? 'warning' : '',
     ),
     createFigure(
       'Worst lag',
       formatMillis(summary.worstLagMillis),
-      `${formatMillis(runningLagMillis)} among running offices`,
+      `${formatMillis(totals.runningLagMillis)} among running offices`,
       getLagSeverity(summary.worstLagMillis),
     ),
     createFigure(
       'Parked rows',
-      formatNumber(sumProperty('parkedCount')),
-      `${formatNumber(sumProperty('heldCount'))} held, ${formatNumber(sumProperty('retainedCount'))} retained`,
-      sumProperty('parkedCount') > 0 ? 'warning' : '',
+      formatNumber(summary.parkedCount),
+      `${formatNumber(summary.heldCount)} held, ${formatNumber(summary.retainedCount)} retained`,
+      summary.parkedCount > 0 ? 'warning' : '',
+    ),
+    createFigure(
+      'Pending writes',
+      formatNumber(totals.pendingWrites),
+      `${formatNumber(totals.rejectedWrites)} rejected`,
+      totals.rejectedWrites > 0 ? 'warning' : '',
     ),
     createFigure(
       'Relays ready',
@@ -98,62 +118,23 @@ function describeTransaction({ pid }) {
   return pid === 0 ? 'prepared' : `process ${pid}`;
 }
 
-/** Returns the terms that the page uses for the office's condition. */
-function listTerms(office) {
-  return [
-    formatState(office.state),
-    formatOfficeState(office),
-    SEVERITY_LABELS[getOfficeSeverity(office)],
-    office.connected ? 'connected' : 'not connected',
-    ...['parked', 'held', 'retained'].filter((state) => office[`${state}Count`] > 0).map((state) => `${state} rows`),
-  ];
-}
-
-function formatDetails(office) {
-  const activity = describeActivity(office);
-  return `${office.connected ? office.relay : ''} ${activity.textContent ?? activity}`.toLowerCase();
-}
-
-/** Returns the offices that match the query, with an exact match of the id first. */
-function searchOffices(offices, query) {
-  // A number is an id, and "current" must not find an error that contains that word.
-  const searchesDetails = /\D/.test(query) && !Object.values(SEVERITY_LABELS).includes(query);
-  const isExactMatch = (office) => office.office.toLowerCase() === query;
-  const isPartialMatch = (office) =>
-    office.office.toLowerCase().includes(query) ||
-    listTerms(office).some((term) => term.startsWith(formatState(query))) ||
-    (searchesDetails && !getStateSeverity(query) && formatDetails(office).includes(query));
-  return [
-    ...offices.filter(isExactMatch),
-    ...offices.filter((office) => !isExactMatch(office) && isPartialMatch(office)),
-  ];
-}
-
-/** Orders offices by severity. Current ones are in the order of their ids, which small changes of lag do not disturb. */
-function sortOffices(offices) {
-  const groups = Map.groupBy(offices, getOfficeSeverity);
-  groups.get('good')?.sort((first, second) => ID_COLLATOR.compare(first.office, second.office));
-  return Object.keys(SEVERITY_LABELS).flatMap((severity) => groups.get(severity) ?? []);
-}
-
-function renderOffices(offices, showAll) {
+function renderOffices({ offices, cells, severityCounts, matchCount, totals }, showsAll) {
   const focusedLink = getElement('offices').querySelector('a:focus');
-  const matches = searchOffices(sortOffices(offices), getElement('search').value.trim().toLowerCase());
-  const rows = showAll ? matches : matches.slice(0, INITIAL_ROW_COUNT);
   setContent(
     'office-legend',
-    ...Object.entries(SEVERITY_LABELS).flatMap(([severity, label]) => {
-      const count = matches.filter((office) => getOfficeSeverity(office) === severity).length;
-      return count === 0 ? [] : [createElement('span', { class: severity }, `${formatNumber(count)} ${label}`)];
-    }),
+    ...Object.entries(severityCounts).map(([severity, count]) =>
+      createElement('span', { class: severity }, `${formatNumber(count)} ${SEVERITY_LABELS[severity]}`),
+    ),
   );
+  const versions = Object.entries(totals.versionCounts).map(([name, count]) => `${name} (${formatNumber(count)})`);
+  setContent('office-versions', versions.length > 0 ? `Versions: ${versions.join(', ')}` : '');
   setContent(
     'office-grid',
-    ...matches.map((office) =>
+    ...cells.map((cell) =>
       createElement('a', {
-        href: getOfficeUrl(office),
-        class: getOfficeSeverity(office),
-        title: `${office.office}: ${formatOfficeState(office)}`,
+        href: getOfficeUrl(cell.name),
+        class: cell.severity,
+        title: `${cell.name}: ${formatOfficeState(cell)}`,
         tabindex: -1,
       }),
     ),
@@ -162,8 +143,8 @@ function renderOffices(offices, showAll) {
     'offices',
     createTable(
       OFFICE_COLUMNS,
-      rows,
-      offices.length === 0
+      offices,
+      totals.deviceCount === 0
         ? 'No office has a token yet. Create one with: slicerelay token create'
         : 'No office matches.',
     ),
@@ -173,11 +154,24 @@ function renderOffices(offices, showAll) {
       .find((link) => link.href === focusedLink.href)
       ?.focus({ preventScroll: true });
   }
-  setContent('show-all', `Show all ${formatCount(matches.length, 'office')}`);
-  getElement('show-all').hidden = rows.length === matches.length;
+  const isCut = cells.length < matchCount;
+  setContent('show-all', `Show ${isCut ? 'the worst' : 'all'} ${formatCount(cells.length, 'office')}`);
+  getElement('show-all').hidden = showsAll || offices.length === matchCount;
+  setContent('omitted-offices', isCut ? `${formatNumber(matchCount)} match. Search to see the others.` : '');
 }
 
-export function renderFleetPage({ fleet, samples }, showAll) {
+function renderEdges({ status: { edges }, edgeCount }) {
+  getElement('edge-section').hidden = edgeCount === 0;
+  setContent(
+    'edges',
+    createTable(EDGE_COLUMNS, edges, ''),
+    edgeCount > edges.length
+      ? createNote(`${formatCount(edgeCount - edges.length, 'more edge')}: see slicerelay status`)
+      : '',
+  );
+}
+
+export function renderFleetPage({ fleet, samples }, showsAll) {
   renderFigures(fleet);
   renderPlot(
     'lag-plot',
@@ -197,8 +191,7 @@ export function renderFleetPage({ fleet, samples }, showAll) {
     ],
     formatNumber,
   );
-  setContent('relays', createTable(RELAY_COLUMNS, fleet.relays, 'No relay has published its state.'));
-  getElement('edge-section').hidden = fleet.edges.length === 0;
-  setContent('edges', createTable(EDGE_COLUMNS, fleet.edges, ''));
-  renderOffices(fleet.offices, showAll);
+  setContent('relays', createTable(RELAY_COLUMNS, fleet.status.relays, 'No relay has published its state.'));
+  renderEdges(fleet);
+  renderOffices(fleet, showsAll);
 }

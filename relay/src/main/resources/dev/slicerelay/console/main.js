@@ -2,18 +2,20 @@ import { clearPassword, fetchResource, storePassword } from './api.js';
 import { createElement, createError, createNote, getElement, setContent } from './dom.js';
 import { renderFleetPage } from './fleet.js';
 import { formatCount, formatMillis, formatState, formatTime } from './format.js';
+import { refreshMoves } from './moves.js';
 import { clearRowData, renderOfficePage, retryFailedPanels } from './office.js';
 import { restoreScrollPosition } from './scroll.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const REFRESH_TIMEOUT_MILLIS = 10_000;
-const MAX_WARNING_COUNT = 10;
 const PAGE_STATE_KEY = 'slicerelay-page-state';
 
 let view = { confidential: false, signedIn: false, fleet: null, samples: [] };
 /** Why the page shows outdated values, or an empty string. */
 let failure = '';
 let refreshCount = 0;
+/** The office for which `view` was requested, or null for the fleet page. */
+let viewOfficeId = null;
 /** What the tab keeps through a reload. */
 const pageState = { search: '', showAll: false, ...JSON.parse(sessionStorage.getItem(PAGE_STATE_KEY)) };
 
@@ -39,8 +41,7 @@ function createPendingMessage({ ageMillis, relays }) {
   );
 }
 
-function createPauseMessage(offices) {
-  const pausedCount = offices.filter((office) => office.pauseReason).length;
+function createPauseMessage({ pausedCount }) {
   if (pausedCount === 0) return '';
   return createElement(
     'p',
@@ -52,20 +53,25 @@ function createPauseMessage(offices) {
 function createMessages() {
   if (failure) return [createError(failure)];
   if (!view.fleet) return [];
-  const { problems, warnings, pendingDefinition, offices } = view.fleet;
-  const omittedCount = warnings.length - MAX_WARNING_COUNT;
+  const { problems, warnings, pendingDefinition } = view.fleet.status;
+  const omittedCount = view.fleet.warningCount - warnings.length;
   return [
     ...problems.map(createError),
-    createPauseMessage(offices),
+    createPauseMessage(view.fleet.totals),
     pendingDefinition ? createPendingMessage(pendingDefinition) : '',
-    ...warnings.slice(0, MAX_WARNING_COUNT).map(createWarning),
+    ...warnings.map(createWarning),
     omittedCount > 0 ? createNote(`${formatCount(omittedCount, 'more warning')}: see slicerelay status`) : '',
   ];
 }
 
+function findOfficeId() {
+  return new URLSearchParams(location.hash.slice(1)).get('office');
+}
+
 function renderPage() {
   savePageState();
-  const officeId = new URLSearchParams(location.hash.slice(1)).get('office');
+  const officeId = findOfficeId();
+  const hasContent = view.fleet !== null && officeId === viewOfficeId;
   document.title = officeId === null ? 'slicerelay' : `Office ${officeId} · slicerelay`;
   document.querySelector('main').classList.toggle('stale', failure !== '');
   setContent('problems', ...createMessages());
@@ -74,24 +80,36 @@ function renderPage() {
   getElement('use-tls').hidden = view.confidential;
   getElement('use-tls').href =
     `https://${location.hostname}:${location.port || 80}${location.pathname}${location.hash}`;
-  getElement('fleet-page').hidden = !view.fleet || officeId !== null;
-  getElement('office-page').hidden = !view.fleet || officeId === null;
+  getElement('fleet-page').hidden = !hasContent || officeId !== null;
+  getElement('office-page').hidden = !hasContent || officeId === null;
   if (officeId === null || !view.signedIn) clearRowData();
-  if (!view.fleet) return;
+  if (!hasContent) return;
+  const sectionAfterMoves = getElement(officeId === null ? 'relay-section' : 'sign-in-notice');
+  if (getElement('move-section').nextElementSibling !== sectionAfterMoves) {
+    sectionAfterMoves.before(getElement('move-section'));
+  }
   if (officeId === null) renderFleetPage(view, pageState.showAll);
   else renderOfficePage(view, officeId);
   restoreScrollPosition();
 }
 
-/** Reloads the fleet, and returns the relay's answer, or null if there is none. */
+/** Reloads the part of the fleet that the page shows, and returns the relay's answer, or null if there is none. */
 async function refreshView() {
   const refreshNumber = ++refreshCount;
-  const latest = await fetchResource('fleet', {}, REFRESH_TIMEOUT_MILLIS).catch(() => null);
-  // Each device is shown like an office, under the name that commands print.
-  for (const office of latest?.fleet?.offices ?? []) {
-    if (office.device) office.office += `/${office.device}`;
+  const office = findOfficeId();
+  const search = { search: getElement('search').value, ...(pageState.showAll ? { all: true } : {}) };
+  const parameters = office === null ? search : { office };
+  const latest = await fetchResource('fleet', parameters, REFRESH_TIMEOUT_MILLIS).catch(() => null);
+  if (latest?.fleet && refreshNumber === refreshCount) {
+    const moves = refreshMoves(office, latest.signedIn);
+    // Moves that arrive after a new page would shift its restored scroll position.
+    if (!view.fleet || office !== viewOfficeId) {
+      await Promise.race([moves, new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLIS))]);
+    }
   }
   if (refreshNumber === refreshCount) {
+    getElement('offices').removeAttribute('aria-busy');
+    if (latest?.fleet) viewOfficeId = office;
     if (failure && latest?.fleet) {
       getElement('sign-in-error').hidden = true;
       retryFailedPanels();
@@ -104,6 +122,11 @@ async function refreshView() {
     renderPage();
   }
   return latest;
+}
+
+function refreshOfficeList() {
+  getElement('offices').setAttribute('aria-busy', 'true');
+  refreshView();
 }
 
 function describeSignInFailure(answer) {
@@ -147,12 +170,15 @@ getElement('sign-out').addEventListener('click', () => {
   clearPassword();
   location.reload();
 });
-getElement('search').addEventListener('input', renderPage);
+getElement('search').addEventListener('input', refreshOfficeList);
 getElement('show-all').addEventListener('click', () => {
   pageState.showAll = true;
-  renderPage();
+  refreshOfficeList();
 });
-addEventListener('hashchange', renderPage);
+addEventListener('hashchange', () => {
+  renderPage();
+  if (findOfficeId() !== viewOfficeId) refreshView();
+});
 addEventListener('resize', renderPage);
 addEventListener('pagehide', savePageState);
 getElement('search').value = pageState.search;

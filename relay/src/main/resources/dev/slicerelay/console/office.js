@@ -1,7 +1,8 @@
 import { createBadge, createElement, createFigure, createNote, createTable, getElement, setContent } from './dom.js';
+import { OFFICE_COLUMNS } from './fleet.js';
 import { formatCount, formatMillis, formatNumber } from './format.js';
 import { Panel } from './panel.js';
-import { describeActivity, formatOfficeState, getLagSeverity, getOfficeSeverity } from './states.js';
+import { describeActivity, formatOfficeState, getLagSeverity } from './states.js';
 
 const LEDGER_COLUMNS = [
   ['Table', (table) => table.table],
@@ -97,9 +98,9 @@ async function showQuestion() {
 }
 
 function renderRowData(office, source) {
-  if (office.office !== shownOfficeId) {
+  if (office.name !== shownOfficeId) {
     clearRowData();
-    shownOfficeId = office.office;
+    shownOfficeId = office.name;
     for (const panel of [ledgerPanel, exceptionPanel]) panel.showQuery({ office: shownOfficeId });
   }
   if (location.hash !== shownQuestionHash) showQuestion();
@@ -110,8 +111,11 @@ function renderRowData(office, source) {
 }
 
 export function renderOfficePage({ fleet, signedIn }, officeId) {
-  const office = fleet.offices.find((candidate) => candidate.office === officeId);
-  const activity = office ? describeActivity(office) : 'This office has no token and has never connected.';
+  const office = fleet.offices.find((candidate) => candidate.name === officeId);
+  const absence = fleet.offices.length > 0 ? '' : 'This office has no token and has never connected.';
+  const activity = office ? describeActivity(office) : absence;
+  getElement('device-section').hidden = !fleet.offices.some(({ device }) => device);
+  setContent('devices', createTable(OFFICE_COLUMNS, fleet.offices, ''));
   setContent('office-title', `Office ${officeId}`);
   setContent('office-activity', activity);
   getElement('office-activity').hidden = !activity;
@@ -125,7 +129,7 @@ export function renderOfficePage({ fleet, signedIn }, officeId) {
       'State',
       formatOfficeState(office),
       office.connected ? `on ${office.relay}` : 'not connected',
-      getOfficeSeverity(office),
+      office.severity,
     ),
     createFigure(
       'Lag',
@@ -142,8 +146,15 @@ export function renderOfficePage({ fleet, signedIn }, officeId) {
     ),
     createFigure('Held', formatNumber(office.heldCount), 'waiting for a parent'),
     createFigure('Retained', formatNumber(office.retainedCount), 'still referenced'),
+    createFigure(
+      'Pending writes',
+      formatNumber(office.pendingWrites),
+      `${formatNumber(office.rejectedWrites)} rejected`,
+      office.rejectedWrites > 0 ? 'warning' : '',
+    ),
+    createFigure('Version', office.version ?? '–', office.platform ?? 'not reported'),
   );
-  if (signedIn) renderRowData(office, fleet.source);
+  if (signedIn) renderRowData(office, fleet.status.source);
 }
 
 getElement('explain-form').addEventListener('submit', async (event) => {

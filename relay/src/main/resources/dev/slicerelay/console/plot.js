@@ -3,7 +3,7 @@ import { formatTime } from './format.js';
 
 const HEIGHT = 150;
 const AREA = { left: 58, top: 12, bottom: HEIGHT - 20 };
-const MAX_SAMPLE_GAP_MILLIS = 10_000;
+const MAX_SAMPLE_GAP_MILLIS = 45_000;
 
 function createShape(tag, attributes, ...children) {
   return fillElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);

@@ -45,5 +45,9 @@ for (const type of ['wheel', 'pointerdown', 'keydown']) {
   });
 }
 for (const type of ['scroll', 'click', 'pagehide']) addEventListener(type, saveScrollPosition);
+// A page is hidden until its data has arrived, which also loses its position if the user returns at once.
+addEventListener('hashchange', () => {
+  if (getPageName() !== renderedPage) renderedPage = null;
+});
 // The browser would restore the position before the page has its content.
 history.scrollRestoration = 'manual';

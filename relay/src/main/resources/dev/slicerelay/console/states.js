@@ -2,47 +2,33 @@ import { createElement } from './dom.js';
 import { formatCount, formatMillis, formatNumber, formatState } from './format.js';
 
 const HIGH_LAG_MILLIS = 10_000;
+/** A smaller delivery is over before the page has refreshed. */
+const MIN_SHOWN_ROW_COUNT = 1000;
 
-const STATE_SEVERITIES = {
-  foreign_history: 'bad',
-  duplicated: 'bad',
-  needs_upgrade: 'bad',
-  failing: 'bad',
-  suspended: 'bad',
-  disconnected: 'bad',
-  down: 'bad',
-  paused: 'bad',
-  silent: 'warning',
-  not_ready: 'warning',
-  loading: 'busy',
-  reconciling: 'busy',
-  catching_up: 'busy',
-  live: 'good',
-  ready: 'good',
-  never_connected: 'inactive',
-  revoked: 'inactive',
-  stopped: 'inactive',
-};
+const NODE_SEVERITIES = { down: 'bad', not_ready: 'warning', ready: 'good', stopped: 'inactive' };
 
-export function getStateSeverity(state) {
-  return STATE_SEVERITIES[state];
+export function getNodeSeverity(state) {
+  return NODE_SEVERITIES[state];
 }
 
 export function getLagSeverity(lagMillis) {
   return lagMillis >= HIGH_LAG_MILLIS ? 'warning' : '';
 }
 
-function isDegraded(office) {
-  const exceptionCount = office.parkedCount + office.heldCount + office.retainedCount;
-  return office.state === 'live' && (exceptionCount > 0 || office.lagMillis >= HIGH_LAG_MILLIS);
+export function formatOfficeState({ state, severity }) {
+  return formatState(state) + (state === 'live' && severity === 'warning' ? ', degraded' : '');
 }
 
-export function getOfficeSeverity(office) {
-  return isDegraded(office) ? 'warning' : getStateSeverity(office.state);
+export function getOfficeUrl(name) {
+  return `#${new URLSearchParams({ office: name })}`;
 }
 
-export function formatOfficeState(office) {
-  return formatState(office.state) + (isDegraded(office) ? ', degraded' : '');
+/** Returns the office's backlog of writes, or an empty string. */
+export function describeWrites({ pendingWrites, rejectedWrites }) {
+  return Object.entries({ pending: pendingWrites, rejected: rejectedWrites })
+    .filter(([, count]) => count > 0)
+    .map(([state, count]) => `${formatNumber(count)} ${state}`)
+    .join(', ');
 }
 
 /** Returns the office's error, silence or transfer progress, or an empty string. */
@@ -51,7 +37,8 @@ export function describeActivity(office) {
   if (office.state === 'paused' && office.pauseReason) return office.pauseReason;
   if (office.error) return office.running ? office.error : `Last error: ${office.error}`;
   if (office.silenceMillis > 0) return `Silent for ${formatMillis(office.silenceMillis)}`;
-  if (office.expectedRowCount > 0 && office.state !== 'live') {
+  if (office.expectedRowCount >= MIN_SHOWN_ROW_COUNT && office.state !== 'live') {
+    if (office.sentRowCount >= office.expectedRowCount) return `Applying ${formatCount(office.sentRowCount, 'row')}`;
     return createElement(
       'span',
       {},

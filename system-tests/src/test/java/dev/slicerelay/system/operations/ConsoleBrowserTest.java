@@ -1,5 +1,7 @@
 package dev.slicerelay.system.operations;
 
+import dev.slicerelay.model.Release;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -22,6 +24,19 @@ import org.openqa.selenium.interactions.Actions;
 @Tag("optional")
 final class ConsoleBrowserTest {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+    /** The lowest contrast ratio of a badge, in percent. A canvas converts any CSS color to sRGB. */
+    private static final String MIN_BADGE_CONTRAST = """
+            100 * Math.min(...[...document.querySelectorAll('.badge')].map((badge) => {
+              const [dark, light] = ['color', 'backgroundColor'].map((property) => {
+                const canvas = new OffscreenCanvas(1, 1).getContext('2d');
+                canvas.fillStyle = getComputedStyle(badge)[property];
+                canvas.fillRect(0, 0, 1, 1);
+                const { data } = canvas.getImageData(0, 0, 1, 1);
+                return [0.2126, 0.7152, 0.0722].reduce((sum, weight, index) => sum + weight * ((data[index] / 255 + 0.055) / 1.055) ** 2.4, 0.05);
+              }).sort();
+              return light / dark;
+            }))""";
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -61,6 +76,54 @@ final class ConsoleBrowserTest {
             browser.waitForText("#sign-in-notice", "Sign in");
             checkPauseAndPendingDefinition(browser);
             checkLostConnection(browser);
+        }
+    }
+
+    @Test
+    void operatorFollowsAMoveInAFleetWithEdgesDevicesAndWrites() throws IOException {
+        try (Browser browser = Browser.start()) {
+            fixture.allowWarning("rejected");
+            fixture.getSource().execute(MovesTest.SCHEMA + "; INSERT INTO branch SELECT generate_series(6, 2500)");
+            fixture.installRules(MovesTest.RULES + "writes: [{table: price, delete: true}]");
+            cluster.createAllTokens();
+            String relay = cluster.startRelay("--http", address).getAddress();
+            String edge = cluster.startRegionEdge("2", List.of(relay)).getAddress();
+            OfficeProcess loser = cluster.startOffice("1", DatabaseKind.SQLITE);
+            cluster.startDevice("2", "till", List.of(edge), "--no-page-merge");
+            fixture.awaitExactSlices(List.of(loser));
+            cluster.runHelperCommand("wait", "--office", "2", "--device", "till", "--timeout", "2m").requireSuccess();
+            browser.driver().get("https://" + address + "/");
+            browser.waitForText("#moves", "No recent commit");
+
+            fixture.commitSql("UPDATE branch SET list_id = CASE id WHEN 2 THEN 1 END WHERE id < 3");
+            loser.getDatabase().execute("""
+                    INSERT INTO slicerelay_outbox (operations) VALUES ('[{"delete": "price", "key": {"id": 1}}]')""");
+            browser.waitForText("#moves", "1 of 3 waiting", "1 office gained, 1 lost", "2/till applied 30,001");
+            browser.waitForText("#fleet-figures", "Devices connected", "2 / 2,501", "of 2,500 offices", "1 rejected");
+            browser.waitForText("#edges", edge, "region 2", "ready", Release.VERSION);
+            browser.waitForText("#office-versions", Release.VERSION + " (2)");
+            browser.waitForText("#omitted-offices", "2,501 match");
+            assertThat(browser.countElements("#office-grid a")).isEqualTo(2000);
+            assertThat(browser.driver().getPageSource()).doesNotContain("--no-page-merge");
+            assertThat(browser.evaluateNumber(MIN_BADGE_CONTRAST)).isGreaterThanOrEqualTo(450);
+            signIn(browser);
+            browser.waitForText("#moves", "--no-page-merge", "price 30,000", "never connected");
+            browser.saveScreenshot("moves");
+
+            enterSearch(browser, "2499");
+            browser.waitForText("#offices tbody", "2499", "never connected");
+            enterSearch(browser, "rejected");
+            assertThat(browser.findElement("#offices tbody").getText()).startsWith("1 live, degraded").doesNotContain("till");
+            browser.findElement("#moves a[href='#office=2%2Ftill']").click();
+            browser.waitForText("#devices", "2/till live", "2 never connected");
+            browser.waitForText("#office-figures", Release.VERSION, edge);
+            browser.waitForText("#ledger", "price 30,000");
+            browser.waitForText("#moves", "2/till applied");
+            browser.saveScreenshot("device");
+
+            cluster.runHelperCommand("pause", "--all").requireSuccess();
+            browser.waitForText("#problems", "Deliveries to 2,501 offices are paused");
+            assertThat(browser.readErrors()).isEmpty();
         }
     }
 
@@ -169,6 +232,11 @@ final class ConsoleBrowserTest {
 
     private static void enterSearch(Browser browser, String query) {
         browser.findElement("#search").sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, query);
+        awaitOfficeList(browser);
+    }
+
+    private static void awaitOfficeList(Browser browser) {
+        await().atMost(ClusterFixture.TIMEOUT).until(() -> browser.countElements("#offices[aria-busy]") == 0);
     }
 
     private OfficeProcess startClusterWithRefusal() {
@@ -208,10 +276,11 @@ final class ConsoleBrowserTest {
         assertThat(browser.countElements("#office-grid a")).isEqualTo(1500);
         browser.saveScreenshot("fleet");
         browser.findElement("#show-all").click();
+        awaitOfficeList(browser);
         assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1500);
-        browser.findElement("#search").sendKeys("1499");
+        enterSearch(browser, "1499");
         assertThat(browser.findElement("#offices a").getText()).isEqualTo("1499");
-        browser.findElement("#search").sendKeys("\b\b\b\bparked");
+        enterSearch(browser, "parked");
         assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
         checkPageStateIsKept(browser);
     }
