@@ -1,7 +1,6 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.Durations;
-import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.Move;
 import dev.slicerelay.admin.MoveHistory;
 import dev.slicerelay.admin.ReadOnlyRoles;
@@ -53,7 +52,7 @@ final class MovesCommand extends SourceCommand {
             throw new ConfigurationException("invalid --limit " + limit + ": expected at least 1");
         }
         ReadOnlyRoles.routeStatements(source);
-        List<Move> moves = MoveHistory.readMoves(source, FleetStatus.read(source), horizon, limit);
+        List<Move> moves = MoveHistory.readMoves(source, null, horizon, limit);
         if (moves.isEmpty() && horizon != null) {
             printResult(moves, "No recorded move has horizon " + horizon + ".");
             return ExitCode.SOFTWARE;

@@ -67,15 +67,15 @@ public record FleetStatus(
 
     /** As {@link #read(Source)}, for a caller that repeats it. {@code tokenCache} spares it the tokens while they are unchanged. */
     public static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache) throws SQLException {
-        return read(source, tokenCache, null);
+        return read(source, tokenCache, true);
     }
 
-    /** As {@link #read(Source)}, at a cost that does not follow the fleet's size. It has no other office, not even in its totals. */
-    public static FleetStatus readDevice(Source source, DeviceId device) throws SQLException {
-        return read(source, new AtomicReference<>(TokenSummary.forOffices(List.of(device.officeId()))), Set.of(device.formatKey()));
+    /** As {@link #read(Source)}, at a cost that does not follow the fleet's size. It has only the devices of {@code officeIds} that have a token, in its totals too. */
+    public static FleetStatus readOffices(Source source, Set<String> officeIds) throws SQLException {
+        return read(source, new AtomicReference<>(TokenSummary.forOffices(officeIds)), false);
     }
 
-    private static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache, @Nullable Set<String> keys) throws SQLException {
+    private static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache, boolean readsAll) throws SQLException {
         SourceStatus status = SourceStatus.read(source);
         List<PublishedState.RelayRow> relayRows;
         List<PublishedState.OfficeRow> officeRows;
@@ -89,7 +89,7 @@ public record FleetStatus(
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             TokenSummary tokens = refreshTokens(connection, tokenCache);
-            officeRows = keys == null ? PublishedState.readOffices(connection, tokens) : PublishedState.readOffices(connection, tokens, keys);
+            officeRows = readsAll ? PublishedState.readOffices(connection, tokens) : PublishedState.readOffices(connection, tokens, tokens.getKeys());
             officeCounts = officeRows.stream()
                     .filter(PublishedState.OfficeRow::connected)
                     .collect(Collectors.groupingBy(office -> requireNonNull(office.relay()), Collectors.counting()));

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.io.RowMapper;
+import java.util.Set;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.closure.OfficeChangeCounts;
@@ -47,39 +49,37 @@ public final class MoveHistory {
     }
 
     /**
-     * Returns up to {@code limit} moves, the latest first, or the one at {@code horizon}. {@code fleet} must have been read earlier, so that
-     * each position in it has its delivery.
+     * Returns up to {@code limit} moves, the latest first, or the one at {@code horizon}. Without {@code fleet}, it reads the state of their
+     * offices. That precedes the deliveries, so that each position has its delivery.
      */
-    public static List<Move> readMoves(Source source, FleetStatus fleet, @Nullable Long horizon, int limit)
-            throws SQLException {
+    public static List<Move> readMoves(Source source, @Nullable FleetStatus fleet, @Nullable Long horizon, int limit) throws SQLException {
+        Installation.requireInstalled(source);
         if (!isRecorded(source)) {
             throw new ConfigurationException("moves are recorded from source format 7 on; once every relay runs this release,"
                     + " raise the format with: slicerelay init --source URL --rules FILE");
         }
+        History history = Installation.readHistory(source);
+        List<MoveReport> reports = queryRows(source, "read-moves.sql", row -> Json.parseValue(row.getString(1), MoveReport.class), horizon, limit)
+                .stream()
+                .filter(report -> history.containsPosition(report.position()))
+                .toList();
+        if (reports.isEmpty()) {
+            return List.of();
+        }
+        Set<String> officeIds = reports.stream().flatMap(report -> report.offices().stream()).map(OfficeChangeCounts::office).collect(Collectors.toSet());
+        List<OfficeStatus> offices = (fleet == null ? FleetStatus.readOffices(source, officeIds) : fleet).offices();
+        List<StoredDelivery> deliveries = queryRows(
+                source,
+                "read-deliveries.sql",
+                row -> new StoredDelivery(row.getString(1), row.getLong(2), row.getLong(3), row.getString(4), row.getString(5)),
+                reports.getLast().position().horizon(),
+                reports.getFirst().position().horizon());
+        return reports.stream().map(new MoveHistory(history, offices, deliveries)::createMove).toList();
+    }
+
+    private static <T> List<T> queryRows(Source source, String name, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            History history = Installation.readHistory(connection);
-            List<MoveReport> reports = Sql.queryRows(
-                            connection,
-                            SourceStateStore.loadStatement("read-moves.sql"),
-                            row -> Json.parseValue(row.getString(1), MoveReport.class),
-                            horizon,
-                            limit)
-                    .stream()
-                    .filter(report -> history.containsPosition(report.position()))
-                    .toList();
-            if (reports.isEmpty()) {
-                return List.of();
-            }
-            List<StoredDelivery> deliveries = Sql.queryRows(
-                    connection,
-                    SourceStateStore.loadStatement("read-deliveries.sql"),
-                    row -> new StoredDelivery(
-                            row.getString(1), row.getLong(2), row.getLong(3), row.getString(4), row.getString(5)),
-                    reports.getLast().position().horizon(),
-                    reports.getFirst().position().horizon());
-            return reports.stream()
-                    .map(new MoveHistory(history, fleet.offices(), deliveries)::createMove)
-                    .toList();
+            return Sql.queryRows(connection, SourceStateStore.loadStatement(name), mapper, parameters);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.slicerelay.admin;
 
+import java.util.function.Supplier;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.security.TokenSummary;
@@ -20,6 +21,8 @@ final class PublishedState {
     static final String READ_RELAYS = loadQuery("read-relays.sql");
     static final String READ_SESSIONS = loadQuery("read-sessions.sql");
     static final String READ_SOME_SESSIONS = READ_SESSIONS + " WHERE office_id = ANY (?::text[])";
+
+    private static final int MIN_PARALLEL_ROW_COUNT = 5_000;
 
     /** Numbers sort by value. */
     static final Comparator<String> KEY_ORDER = Comparator.comparingInt(DeviceId::getOfficeIdLength)
@@ -88,7 +91,7 @@ final class PublishedState {
 
     /** Returns each device that has a session or one of {@code tokens}. */
     static List<OfficeRow> readOffices(Connection connection, TokenSummary tokens) throws SQLException {
-        return addTokens(Sql.queryRows(connection, READ_SESSIONS, PublishedState::mapOffice), tokens, tokens.getKeys());
+        return addTokens(querySessions(connection, READ_SESSIONS), tokens, tokens.getKeys());
     }
 
     /** As {@link #readOffices(Connection, TokenSummary)}, for the devices with {@code keys}. */
@@ -104,7 +107,7 @@ final class PublishedState {
     static List<OfficeRow> readSessions(Connection connection, Set<String> keys) throws SQLException {
         return keys.isEmpty()
                 ? List.of()
-                : Sql.queryRows(connection, READ_SOME_SESSIONS, PublishedState::mapOffice, (Object)
+                : querySessions(connection, READ_SOME_SESSIONS, (Object)
                         keys.toArray(String[]::new));
     }
 
@@ -144,19 +147,29 @@ final class PublishedState {
         return rows.values().stream().sorted(Comparator.comparing(OfficeRow::id, KEY_ORDER)).toList();
     }
 
-    private static OfficeRow mapOffice(ResultSet row) throws SQLException {
-        SessionReport report = Json.parseValue(row.getString("report"), SessionReport.class);
-        return new OfficeRow(
-                row.getString("office_id"),
-                row.getString("relay"),
-                report,
-                row.getBoolean("connected"),
-                row.getBoolean("interrupted"),
-                false,
-                false,
-                row.getLong("established_count") > 1 || report.processes().hasRecentConflict(row.getLong("now_micros")),
-                row.getLong("connected_micros"),
-                row.getLong("age_millis"),
-                row.getLong(report.upToDate() ? "untracked_millis" : "report_age_millis"));
+    /** Parses the reports, which takes longer than the query, on all processors if there are many. */
+    private static List<OfficeRow> querySessions(Connection connection, String query, Object... parameters) throws SQLException {
+        List<Supplier<OfficeRow>> parsers = Sql.queryRows(connection, query, PublishedState::mapOffice, parameters);
+        return (parsers.size() < MIN_PARALLEL_ROW_COUNT ? parsers.stream() : parsers.parallelStream()).map(Supplier::get).toList();
+    }
+
+    private static Supplier<OfficeRow> mapOffice(ResultSet row) throws SQLException {
+        String json = row.getString("report");
+        String key = row.getString("office_id");
+        String relay = row.getString("relay").intern();
+        boolean connected = row.getBoolean("connected");
+        boolean interrupted = row.getBoolean("interrupted");
+        boolean hasOtherSession = row.getLong("established_count") > 1;
+        long nowMicros = row.getLong("now_micros");
+        long connectedMicros = row.getLong("connected_micros");
+        long ageMillis = row.getLong("age_millis");
+        long untrackedMillis = row.getLong("untracked_millis");
+        long reportAgeMillis = row.getLong("report_age_millis");
+        return () -> {
+            SessionReport report = Json.parseValue(json, SessionReport.class);
+            return new OfficeRow(key, relay, report, connected, interrupted, false, false,
+                    hasOtherSession || report.processes().hasRecentConflict(nowMicros), connectedMicros, ageMillis,
+                    report.upToDate() ? untrackedMillis : reportAgeMillis);
+        };
     }
 }

@@ -135,7 +135,11 @@ final class Routes {
     }
 
     private OfficeLedger readLedger(DeviceId device) throws SQLException {
-        FleetStatus status = FleetStatus.readDevice(source, device);
+        FleetStatus status = FleetStatus.readOffices(source, Set.of(device.officeId()));
+        if (status.findOffice(device.formatKey()).isEmpty()) {
+            // A revoked device still has a position.
+            status = FleetStatus.read(source);
+        }
         Position position = status.getPosition(device.formatKey());
         return OfficeLedger.read(
                 source, status, device, operations.countLedgerRows(device, position), operations.listTables());

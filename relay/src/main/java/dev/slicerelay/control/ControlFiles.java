@@ -171,7 +171,8 @@ final class ControlFiles {
             if (rewrites) {
                 FileOperations.replacePrivateFile(file, bytes);
             } else {
-                Files.write(file, bytes, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+                Files.write(file, bytes, StandardOpenOption.APPEND);
+                FileOperations.syncFile(file);
             }
         }
         lineCount = (rewrites ? 0 : lineCount) + written.size();
