@@ -62,6 +62,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 
 - [Feeding an edge](edge-feed.md)
 - [What an edge may know and say](edge-trust.md)
+- [Moves, read-only roles, and the console of a large fleet](fleet-operations.md)
 - [The outbox, its merged views and its upload](outbox.md)
 - [Deciding office writes at the source](office-writes-source.md)
 

@@ -1,6 +1,5 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.protocol.ApplyReport;
 import dev.slicerelay.admin.Durations;
 import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
@@ -10,6 +9,7 @@ import dev.slicerelay.admin.ReadOnlyRoles;
 import dev.slicerelay.admin.RelayStatus;
 import dev.slicerelay.io.ByteCounts;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.protocol.ApplyReport;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
@@ -74,17 +74,17 @@ final class StatusCommand extends SourceCommand {
 
     private static String formatFleet(FleetStatus fleet) {
         return Stream.of(
-                                formatSummary(fleet.summary()),
-                                String.join("\n", fleet.problems()),
-                                Formats.formatWarnings(fleet.warnings()),
-                                Formats.formatPendingDefinition(fleet.pendingDefinition()),
-                                formatCapture(fleet.source()),
-                                formatRelays(fleet),
-                                formatEdges(fleet),
-                                formatOffices(fleet))
-                        .filter(section -> !section.isEmpty())
-                        .map(String::stripTrailing)
-                        .collect(Collectors.joining("\n\n"));
+                        formatSummary(fleet.summary()),
+                        String.join("\n", fleet.problems()),
+                        Formats.formatWarnings(fleet.warnings()),
+                        Formats.formatPendingDefinition(fleet.pendingDefinition()),
+                        formatCapture(fleet.source()),
+                        formatRelays(fleet),
+                        formatEdges(fleet),
+                        formatOffices(fleet))
+                .filter(section -> !section.isEmpty())
+                .map(String::stripTrailing)
+                .collect(Collectors.joining("\n\n"));
     }
 
     private static OfficeStatus.State parseState(String name) {

@@ -1,6 +1,5 @@
 package dev.slicerelay.admin;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -75,7 +74,8 @@ public record FleetStatus(
         return read(source, new AtomicReference<>(TokenSummary.forOffices(officeIds)), false);
     }
 
-    private static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache, boolean readsAll) throws SQLException {
+    private static FleetStatus read(Source source, AtomicReference<TokenSummary> tokenCache, boolean readsAll)
+            throws SQLException {
         SourceStatus status = SourceStatus.read(source);
         List<PublishedState.RelayRow> relayRows;
         List<PublishedState.OfficeRow> officeRows;
@@ -89,7 +89,9 @@ public record FleetStatus(
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             TokenSummary tokens = refreshTokens(connection, tokenCache);
-            officeRows = readsAll ? PublishedState.readOffices(connection, tokens) : PublishedState.readOffices(connection, tokens, tokens.getKeys());
+            officeRows = readsAll
+                    ? PublishedState.readOffices(connection, tokens)
+                    : PublishedState.readOffices(connection, tokens, tokens.getKeys());
             officeCounts = officeRows.stream()
                     .filter(PublishedState.OfficeRow::connected)
                     .collect(Collectors.groupingBy(office -> requireNonNull(office.relay()), Collectors.counting()));

@@ -1,10 +1,9 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.io.RowMapper;
-import java.util.Set;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.closure.OfficeChangeCounts;
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ApplyReport;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,32 +52,46 @@ public final class MoveHistory {
      * Returns up to {@code limit} moves, the latest first, or the one at {@code horizon}. Without {@code fleet}, it reads the state of their
      * offices. That precedes the deliveries, so that each position has its delivery.
      */
-    public static List<Move> readMoves(Source source, @Nullable FleetStatus fleet, @Nullable Long horizon, int limit) throws SQLException {
+    public static List<Move> readMoves(Source source, @Nullable FleetStatus fleet, @Nullable Long horizon, int limit)
+            throws SQLException {
         Installation.requireInstalled(source);
         if (!isRecorded(source)) {
-            throw new ConfigurationException("moves are recorded from source format 7 on; once every relay runs this release,"
-                    + " raise the format with: slicerelay init --source URL --rules FILE");
+            throw new ConfigurationException(
+                    "moves are recorded from source format 7 on; once every relay runs this release,"
+                            + " raise the format with: slicerelay init --source URL --rules FILE");
         }
         History history = Installation.readHistory(source);
-        List<MoveReport> reports = queryRows(source, "read-moves.sql", row -> Json.parseValue(row.getString(1), MoveReport.class), horizon, limit)
+        List<MoveReport> reports = queryRows(
+                        source,
+                        "read-moves.sql",
+                        row -> Json.parseValue(row.getString(1), MoveReport.class),
+                        horizon,
+                        limit)
                 .stream()
                 .filter(report -> history.containsPosition(report.position()))
                 .toList();
         if (reports.isEmpty()) {
             return List.of();
         }
-        Set<String> officeIds = reports.stream().flatMap(report -> report.offices().stream()).map(OfficeChangeCounts::office).collect(Collectors.toSet());
+        Set<String> officeIds = reports.stream()
+                .flatMap(report -> report.offices().stream())
+                .map(OfficeChangeCounts::office)
+                .collect(Collectors.toSet());
         List<OfficeStatus> offices = (fleet == null ? FleetStatus.readOffices(source, officeIds) : fleet).offices();
         List<StoredDelivery> deliveries = queryRows(
                 source,
                 "read-deliveries.sql",
-                row -> new StoredDelivery(row.getString(1), row.getLong(2), row.getLong(3), row.getString(4), row.getString(5)),
+                row -> new StoredDelivery(
+                        row.getString(1), row.getLong(2), row.getLong(3), row.getString(4), row.getString(5)),
                 reports.getLast().position().horizon(),
                 reports.getFirst().position().horizon());
-        return reports.stream().map(new MoveHistory(history, offices, deliveries)::createMove).toList();
+        return reports.stream()
+                .map(new MoveHistory(history, offices, deliveries)::createMove)
+                .toList();
     }
 
-    private static <T> List<T> queryRows(Source source, String name, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
+    private static <T> List<T> queryRows(
+            Source source, String name, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
         try (Connection connection = source.getConnection()) {
             return Sql.queryRows(connection, SourceStateStore.loadStatement(name), mapper, parameters);
         }

@@ -52,7 +52,8 @@ final class NodeWarnings {
 
     private static Warning prependOffices(Warning warning, List<String> officeIds) {
         int listedCount = Math.min(officeIds.size(), MAX_NAMED_OFFICE_COUNT);
-        return warning.withReporter((officeIds.size() == 1 ? "Office " : "Offices ") + String.join(", ", officeIds.subList(0, listedCount))
+        return warning.withReporter((officeIds.size() == 1 ? "Office " : "Offices ")
+                + String.join(", ", officeIds.subList(0, listedCount))
                 + (listedCount == officeIds.size() ? "" : " and " + (officeIds.size() - listedCount) + " more"));
     }
 }

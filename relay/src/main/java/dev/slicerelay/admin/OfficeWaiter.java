@@ -161,7 +161,10 @@ public final class OfficeWaiter {
                 return outcome;
             }
             progress.accept(outcome);
-            waiter.awaitSample(outcome.pending(), Duration.ofNanos(Math.min(IDLE_FACTOR * readNanos, timeout.minus(elapsed).toNanos())));
+            waiter.awaitSample(
+                    outcome.pending(),
+                    Duration.ofNanos(Math.min(
+                            IDLE_FACTOR * readNanos, timeout.minus(elapsed).toNanos())));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.slicerelay.admin;
 
-import java.util.function.Supplier;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.security.TokenSummary;
@@ -10,10 +9,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what relays have published. Of the rows for one office, an open session wins, and then the latest session. */
@@ -25,8 +25,8 @@ final class PublishedState {
     private static final int MIN_PARALLEL_ROW_COUNT = 5_000;
 
     /** Numbers sort by value. */
-    static final Comparator<String> KEY_ORDER = Comparator.comparingInt(DeviceId::getOfficeIdLength)
-            .thenComparing(Comparator.naturalOrder());
+    static final Comparator<String> KEY_ORDER =
+            Comparator.comparingInt(DeviceId::getOfficeIdLength).thenComparing(Comparator.naturalOrder());
 
     private PublishedState() {}
 
@@ -107,8 +107,7 @@ final class PublishedState {
     static List<OfficeRow> readSessions(Connection connection, Set<String> keys) throws SQLException {
         return keys.isEmpty()
                 ? List.of()
-                : querySessions(connection, READ_SOME_SESSIONS, (Object)
-                        keys.toArray(String[]::new));
+                : querySessions(connection, READ_SOME_SESSIONS, (Object) keys.toArray(String[]::new));
     }
 
     private static List<OfficeRow> addTokens(
@@ -144,13 +143,18 @@ final class PublishedState {
                                     row.ageMillis,
                                     row.lagAgeMillis));
         }
-        return rows.values().stream().sorted(Comparator.comparing(OfficeRow::id, KEY_ORDER)).toList();
+        return rows.values().stream()
+                .sorted(Comparator.comparing(OfficeRow::id, KEY_ORDER))
+                .toList();
     }
 
     /** Parses the reports, which takes longer than the query, on all processors if there are many. */
-    private static List<OfficeRow> querySessions(Connection connection, String query, Object... parameters) throws SQLException {
+    private static List<OfficeRow> querySessions(Connection connection, String query, Object... parameters)
+            throws SQLException {
         List<Supplier<OfficeRow>> parsers = Sql.queryRows(connection, query, PublishedState::mapOffice, parameters);
-        return (parsers.size() < MIN_PARALLEL_ROW_COUNT ? parsers.stream() : parsers.parallelStream()).map(Supplier::get).toList();
+        return (parsers.size() < MIN_PARALLEL_ROW_COUNT ? parsers.stream() : parsers.parallelStream())
+                .map(Supplier::get)
+                .toList();
     }
 
     private static Supplier<OfficeRow> mapOffice(ResultSet row) throws SQLException {
@@ -167,8 +171,17 @@ final class PublishedState {
         long reportAgeMillis = row.getLong("report_age_millis");
         return () -> {
             SessionReport report = Json.parseValue(json, SessionReport.class);
-            return new OfficeRow(key, relay, report, connected, interrupted, false, false,
-                    hasOtherSession || report.processes().hasRecentConflict(nowMicros), connectedMicros, ageMillis,
+            return new OfficeRow(
+                    key,
+                    relay,
+                    report,
+                    connected,
+                    interrupted,
+                    false,
+                    false,
+                    hasOtherSession || report.processes().hasRecentConflict(nowMicros),
+                    connectedMicros,
+                    ageMillis,
                     report.upToDate() ? untrackedMillis : reportAgeMillis);
         };
     }

@@ -98,7 +98,8 @@ final class FleetMonitor implements AutoCloseable {
         long idleNanos = INTERVAL.toNanos();
         try {
             FleetStatus status = FleetStatus.read(source, tokenCache);
-            FleetSnapshot snapshot = FleetSnapshot.fromStatus(status, peaks.findCollapsedKeys(status.offices(), startNanos));
+            FleetSnapshot snapshot =
+                    FleetSnapshot.fromStatus(status, peaks.findCollapsedKeys(status.offices(), startNanos));
             idleNanos = Math.clamp(IDLE_FACTOR * (System.nanoTime() - startNanos), idleNanos, MAX_INTERVAL.toNanos());
             recordFleet(snapshot, Sample.of(status), Math.max(MAX_AGE.toNanos(), 2 * idleNanos));
         } catch (SQLException | RuntimeException e) {

@@ -34,8 +34,13 @@ record FleetPage(
     static FleetPage fromRequest(FleetSnapshot snapshot, Request request, boolean isSignedIn) {
         List<ListedOffice> matches = request.findParameter("office")
                 .map(snapshot::listDevices)
-                .orElseGet(() -> snapshot.searchOffices(request.findParameter("search").orElse(""), isSignedIn));
-        int rowCount = request.findParameter("all").or(() -> request.findParameter("office")).isPresent() ? FleetSnapshot.MAX_LISTED_COUNT : INITIAL_ROW_COUNT;
+                .orElseGet(() ->
+                        snapshot.searchOffices(request.findParameter("search").orElse(""), isSignedIn));
+        int rowCount = request.findParameter("all")
+                        .or(() -> request.findParameter("office"))
+                        .isPresent()
+                ? FleetSnapshot.MAX_LISTED_COUNT
+                : INITIAL_ROW_COUNT;
         FleetStatus whole = snapshot.status();
         FleetStatus status = new FleetStatus(
                 whole.summary(),
@@ -52,11 +57,23 @@ record FleetPage(
                 whole.warnings().size(),
                 whole.edges().size(),
                 matches.size(),
-                matches.stream().collect(Collectors.groupingBy(ListedOffice::severity, TreeMap::new, Collectors.counting())),
-                matches.stream().limit(FleetSnapshot.MAX_LISTED_COUNT).map(office -> new Cell(office.name(), office.severity(), office.status().state())).toList(),
+                matches.stream()
+                        .collect(Collectors.groupingBy(ListedOffice::severity, TreeMap::new, Collectors.counting())),
+                matches.stream()
+                        .limit(FleetSnapshot.MAX_LISTED_COUNT)
+                        .map(office -> new Cell(
+                                office.name(),
+                                office.severity(),
+                                office.status().state()))
+                        .toList(),
                 matches.stream()
                         .limit(rowCount)
-                        .map(office -> isSignedIn ? office : new ListedOffice(office.name(), office.severity(), office.status().redactMessages(REDACTED)))
+                        .map(office -> isSignedIn
+                                ? office
+                                : new ListedOffice(
+                                        office.name(),
+                                        office.severity(),
+                                        office.status().redactMessages(REDACTED)))
                         .toList());
     }
 }

@@ -1,6 +1,5 @@
 package dev.slicerelay.console;
 
-import java.util.Set;
 import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeStatus;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,7 +21,12 @@ import java.util.stream.Stream;
  * @param edges those that are not ready first
  * @param collapsedKeys see {@link RowCountPeaks}
  */
-record FleetSnapshot(FleetStatus status, List<ListedOffice> offices, List<EdgeStatus> edges, Totals totals, Set<String> collapsedKeys) {
+record FleetSnapshot(
+        FleetStatus status,
+        List<ListedOffice> offices,
+        List<EdgeStatus> edges,
+        Totals totals,
+        Set<String> collapsedKeys) {
     /** No response lists more devices or edges, so that its size does not follow the fleet's. */
     static final int MAX_LISTED_COUNT = 2_000;
 
@@ -41,22 +46,39 @@ record FleetSnapshot(FleetStatus status, List<ListedOffice> offices, List<EdgeSt
             Map<String, Long> versionCounts) {}
 
     static FleetSnapshot fromStatus(FleetStatus status, Set<String> collapsedKeys) {
-        List<OfficeStatus> active = status.offices().stream().filter(office -> office.state() != OfficeStatus.State.REVOKED).toList();
+        List<OfficeStatus> active = status.offices().stream()
+                .filter(office -> office.state() != OfficeStatus.State.REVOKED)
+                .toList();
         return new FleetSnapshot(
                 status,
-                status.offices().stream().map(ListedOffice::fromStatus).sorted(ListedOffice.WORST_FIRST).toList(),
-                status.edges().stream().sorted(Comparator.comparing(edge -> edge.state() == RelayStatus.State.READY)).toList(),
+                status.offices().stream()
+                        .map(ListedOffice::fromStatus)
+                        .sorted(ListedOffice.WORST_FIRST)
+                        .toList(),
+                status.edges().stream()
+                        .sorted(Comparator.comparing(edge -> edge.state() == RelayStatus.State.READY))
+                        .toList(),
                 new Totals(
                         active.size(),
                         active.stream().map(OfficeStatus::office).distinct().count(),
                         active.stream().filter(OfficeStatus::connected).count(),
-                        active.stream().filter(office -> !office.pauseReason().isEmpty()).count(),
-                        active.stream().filter(OfficeStatus::running).mapToLong(OfficeStatus::lagMillis).max().orElse(0),
+                        active.stream()
+                                .filter(office -> !office.pauseReason().isEmpty())
+                                .count(),
+                        active.stream()
+                                .filter(OfficeStatus::running)
+                                .mapToLong(OfficeStatus::lagMillis)
+                                .max()
+                                .orElse(0),
                         active.stream().mapToLong(OfficeStatus::pendingWrites).sum(),
                         active.stream().mapToLong(OfficeStatus::rejectedWrites).sum(),
                         active.stream()
                                 .filter(office -> office.relay() != null)
-                                .collect(Collectors.groupingBy(office -> Objects.requireNonNullElse(office.version(), "unknown"), TreeMap::new, Collectors.counting()))), collapsedKeys);
+                                .collect(Collectors.groupingBy(
+                                        office -> Objects.requireNonNullElse(office.version(), "unknown"),
+                                        TreeMap::new,
+                                        Collectors.counting()))),
+                collapsedKeys);
     }
 
     /** Returns every device of a small fleet, and the worst of those that need attention of a large one. */
@@ -80,18 +102,26 @@ record FleetSnapshot(FleetStatus status, List<ListedOffice> offices, List<EdgeSt
         // A number is an id, and "current" must not find an error that contains that word.
         boolean searchesDetails = !query.matches("\\d+")
                 && Stream.of(ListedOffice.Severity.values()).noneMatch(severity -> severity.label.equals(term))
-                && Stream.of(OfficeStatus.State.values()).noneMatch(state -> ListedOffice.formatState(state).equals(term));
+                && Stream.of(OfficeStatus.State.values())
+                        .noneMatch(state -> ListedOffice.formatState(state).equals(term));
         return offices.stream()
                 .filter(office -> office.name().toLowerCase(Locale.ROOT).contains(query)
                         || office.hasTerm(term)
                         || (searchesDetails && office.hasDetail(query, isSignedIn)))
-                .sorted(Comparator.comparing(office -> !office.status().office().equalsIgnoreCase(query) && !office.name().equalsIgnoreCase(query)))
+                .sorted(Comparator.comparing(office -> !office.status().office().equalsIgnoreCase(query)
+                        && !office.name().equalsIgnoreCase(query)))
                 .toList();
     }
 
     /** Returns all devices of the office that has the device {@code name}, or the id. */
     List<ListedOffice> listDevices(String name) {
-        String officeId = offices.stream().filter(office -> office.name().equals(name)).map(office -> office.status().office()).findFirst().orElse(name);
-        return offices.stream().filter(office -> office.status().office().equals(officeId)).toList();
+        String officeId = offices.stream()
+                .filter(office -> office.name().equals(name))
+                .map(office -> office.status().office())
+                .findFirst()
+                .orElse(name);
+        return offices.stream()
+                .filter(office -> office.status().office().equals(officeId))
+                .toList();
     }
 }

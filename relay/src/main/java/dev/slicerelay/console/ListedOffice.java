@@ -12,12 +12,14 @@ import java.util.stream.Stream;
  *
  * @param name its {@link dev.slicerelay.protocol.DeviceId#toString}
  */
-record ListedOffice(String name, Severity severity, @JsonUnwrapped OfficeStatus status) {
+record ListedOffice(
+        String name, Severity severity, @JsonUnwrapped OfficeStatus status) {
     private static final long HIGH_LAG_MILLIS = 10_000;
 
     /** Current offices are in the order of their ids, which small changes of lag do not disturb. Others keep the order of the status. */
     static final Comparator<ListedOffice> WORST_FIRST = Comparator.comparing(ListedOffice::severity)
-            .thenComparingInt(office -> office.severity == Severity.GOOD ? office.status.office().length() : 0)
+            .thenComparingInt(office ->
+                    office.severity == Severity.GOOD ? office.status.office().length() : 0)
             .thenComparing(office -> office.severity == Severity.GOOD ? office.name : "");
 
     /** In descending order. */
@@ -41,7 +43,9 @@ record ListedOffice(String name, Severity severity, @JsonUnwrapped OfficeStatus 
             case SILENT -> Severity.WARNING;
             case LOADING, RECONCILING, CATCHING_UP -> Severity.BUSY;
             case LIVE ->
-                status.countExceptions() + status.rejectedWrites() > 0 || status.lagMillis() >= HIGH_LAG_MILLIS ? Severity.WARNING : Severity.GOOD;
+                status.countExceptions() + status.rejectedWrites() > 0 || status.lagMillis() >= HIGH_LAG_MILLIS
+                        ? Severity.WARNING
+                        : Severity.GOOD;
             case NEVER_CONNECTED, REVOKED -> Severity.INACTIVE;
         };
         return new ListedOffice(status.toDeviceId().toString(), severity, status);
@@ -61,7 +65,12 @@ record ListedOffice(String name, Severity severity, @JsonUnwrapped OfficeStatus 
 
     /** Only one who {@code isSignedIn} may search the error, which can quote a row. */
     boolean hasDetail(String query, boolean isSignedIn) {
-        return Stream.of(status.connected() ? status.relay() : null, status.version(), status.platform(), status.pauseReason(), isSignedIn ? status.error() : null)
+        return Stream.of(
+                        status.connected() ? status.relay() : null,
+                        status.version(),
+                        status.platform(),
+                        status.pauseReason(),
+                        isSignedIn ? status.error() : null)
                 .filter(Objects::nonNull)
                 .anyMatch(text -> text.toLowerCase(Locale.ROOT).contains(query));
     }

@@ -1,8 +1,7 @@
 package dev.slicerelay.console;
 
-import dev.slicerelay.admin.EdgeStatus;
-import java.util.stream.Stream;
 import dev.slicerelay.admin.DeliveryStatistics;
+import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.NodeOperations;
 import dev.slicerelay.admin.OfficeStatus;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The Prometheus metrics of this node and, at a relay, of the fleet. The latter are absent while the source is unreachable. */
 final class Metrics {
@@ -127,24 +127,53 @@ final class Metrics {
     }
 
     private void registerTotals(FleetMonitor monitor) {
-        addFleetGauge(monitor, "offices", "Devices in each state", (fleet, gauge) -> {
-            for (OfficeStatus.State state : OfficeStatus.State.values()) {
-                gauge.call((double) fleet.summary().officeCounts().getOrDefault(state, 0L), state.name().toLowerCase(Locale.ROOT));
-            }
-        }, "state");
-        addFleetGauge(monitor, "worst_lag_seconds", "The highest lag of any office", (fleet, gauge) -> gauge.call(fleet.summary().worstLagMillis() / 1000.0));
-        addFleetGauge(monitor, "exception_rows", "Parked, held and retained rows of all offices", (fleet, gauge) -> {
-            gauge.call((double) fleet.summary().parkedCount(), "parked");
-            gauge.call((double) fleet.summary().heldCount(), "held");
-            gauge.call((double) fleet.summary().retainedCount(), "retained");
-        }, "state");
-        addSnapshotGauge(monitor, "writes", "Office writes that await the source or an operator", (fleet, gauge) -> {
-            gauge.call((double) fleet.totals().pendingWrites(), "pending");
-            gauge.call((double) fleet.totals().rejectedWrites(), "rejected");
-        }, "state");
-        addSnapshotGauge(monitor, "offices_by_version", "Devices by the release that last connected",
-                (fleet, gauge) -> fleet.totals().versionCounts().forEach((version, count) -> gauge.call((double) count, version)), "version");
-        addSnapshotGauge(monitor, "collapsed_offices", "Devices that have under half of the rows that they had within the last hour",
+        addFleetGauge(
+                monitor,
+                "offices",
+                "Devices in each state",
+                (fleet, gauge) -> {
+                    for (OfficeStatus.State state : OfficeStatus.State.values()) {
+                        gauge.call(
+                                (double) fleet.summary().officeCounts().getOrDefault(state, 0L),
+                                state.name().toLowerCase(Locale.ROOT));
+                    }
+                },
+                "state");
+        addFleetGauge(
+                monitor,
+                "worst_lag_seconds",
+                "The highest lag of any office",
+                (fleet, gauge) -> gauge.call(fleet.summary().worstLagMillis() / 1000.0));
+        addFleetGauge(
+                monitor,
+                "exception_rows",
+                "Parked, held and retained rows of all offices",
+                (fleet, gauge) -> {
+                    gauge.call((double) fleet.summary().parkedCount(), "parked");
+                    gauge.call((double) fleet.summary().heldCount(), "held");
+                    gauge.call((double) fleet.summary().retainedCount(), "retained");
+                },
+                "state");
+        addSnapshotGauge(
+                monitor,
+                "writes",
+                "Office writes that await the source or an operator",
+                (fleet, gauge) -> {
+                    gauge.call((double) fleet.totals().pendingWrites(), "pending");
+                    gauge.call((double) fleet.totals().rejectedWrites(), "rejected");
+                },
+                "state");
+        addSnapshotGauge(
+                monitor,
+                "offices_by_version",
+                "Devices by the release that last connected",
+                (fleet, gauge) ->
+                        fleet.totals().versionCounts().forEach((version, count) -> gauge.call((double) count, version)),
+                "version");
+        addSnapshotGauge(
+                monitor,
+                "collapsed_offices",
+                "Devices that have under half of the rows that they had within the last hour",
                 (fleet, gauge) -> gauge.call(fleet.collapsedKeys().size()));
     }
 
@@ -153,7 +182,8 @@ final class Metrics {
     }
 
     private void registerEdgeMetrics(FleetMonitor monitor) {
-        addSnapshotGauge(monitor, 
+        addSnapshotGauge(
+                monitor,
                 "edge_state",
                 "1 for the edge's current state",
                 (fleet, gauge) -> streamEdges(fleet)
@@ -161,10 +191,12 @@ final class Metrics {
                                 gauge.call(1, edge.name(), edge.state().name().toLowerCase(Locale.ROOT))),
                 "edge",
                 "state");
-        addSnapshotGauge(monitor, 
+        addSnapshotGauge(
+                monitor,
                 "edge_lag_seconds",
                 "Age of the oldest horizon that the edge lacks, or 0 while it is down",
-                (fleet, gauge) -> streamEdges(fleet).forEach(edge -> gauge.call(edge.lagMillis() / 1000.0, edge.name())),
+                (fleet, gauge) ->
+                        streamEdges(fleet).forEach(edge -> gauge.call(edge.lagMillis() / 1000.0, edge.name())),
                 "edge");
     }
 
@@ -219,10 +251,12 @@ final class Metrics {
             String help,
             BiConsumer<OfficeStatus, GaugeWithCallback.Callback> reader,
             String... labelNames) {
-        addSnapshotGauge(monitor, 
+        addSnapshotGauge(
+                monitor,
                 "office_" + name,
                 help,
-                (fleet, gauge) -> (exportsAll ? fleet.status().offices().stream() : fleet.streamExportedOffices()).forEach(office -> reader.accept(office, gauge)),
+                (fleet, gauge) -> (exportsAll ? fleet.status().offices().stream() : fleet.streamExportedOffices())
+                        .forEach(office -> reader.accept(office, gauge)),
                 labelNames);
     }
 
@@ -235,7 +269,12 @@ final class Metrics {
         addSnapshotGauge(monitor, name, help, (fleet, gauge) -> reader.accept(fleet.status(), gauge), labelNames);
     }
 
-    private void addSnapshotGauge(FleetMonitor monitor, String name, String help, BiConsumer<FleetSnapshot, GaugeWithCallback.Callback> reader, String... labelNames) {
+    private void addSnapshotGauge(
+            FleetMonitor monitor,
+            String name,
+            String help,
+            BiConsumer<FleetSnapshot, GaugeWithCallback.Callback> reader,
+            String... labelNames) {
         addGauge(name, help, gauge -> monitor.findFleet().ifPresent(fleet -> reader.accept(fleet, gauge)), labelNames);
     }
 

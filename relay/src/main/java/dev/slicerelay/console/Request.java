@@ -1,9 +1,9 @@
 package dev.slicerelay.console;
 
-import java.util.Optional;
 import dev.slicerelay.model.ConfigurationException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * An HTTP GET request.

@@ -1,9 +1,5 @@
 package dev.slicerelay.console;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Set;
-import java.util.Optional;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.NodeOperations;
@@ -19,10 +15,14 @@ import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The console's resources. Anything that can contain a row's key or value needs the administrator's password. */
 final class Routes {
@@ -74,7 +74,11 @@ final class Routes {
             case "/livez", "/healthz" -> Response.ofText(200, "ok");
             case "/readyz" ->
                 operations.getState().ready() ? Response.ofText(200, "ready") : Response.ofText(503, "not ready");
-            case "/metrics" -> new Response(200, Metrics.CONTENT_TYPE, metrics.formatMetrics(request.findParameter("offices").equals(Optional.of("all"))));
+            case "/metrics" ->
+                new Response(
+                        200,
+                        Metrics.CONTENT_TYPE,
+                        metrics.formatMetrics(request.findParameter("offices").equals(Optional.of("all"))));
             default -> Response.ofText(404, "not found; an edge serves only /metrics, /livez and /readyz");
         };
     }
@@ -158,7 +162,9 @@ final class Routes {
         FleetSnapshot fleet = monitor.findFleet().orElse(null);
         try {
             if (fleet != null) {
-                Set<String> officeIds = request.findParameter("office").map(_ -> Set.of(findDevice(request).officeId())).orElse(Set.of());
+                Set<String> officeIds = request.findParameter("office")
+                        .map(_ -> Set.of(findDevice(request).officeId()))
+                        .orElse(Set.of());
                 return Response.ofJson(moves.listMoves(fleet.status(), officeIds, isSignedIn(request)));
             }
         } catch (SQLException | ConfigurationException e) {

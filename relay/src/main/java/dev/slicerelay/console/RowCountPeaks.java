@@ -31,7 +31,8 @@ final class RowCountPeaks {
             periodStartNanos = nowNanos;
         }
         return offices.stream()
-                .filter(office -> office.state() != OfficeStatus.State.REVOKED && 2 * office.rowCount() < updatePeak(office.formatKey(), office.rowCount()))
+                .filter(office -> office.state() != OfficeStatus.State.REVOKED
+                        && 2 * office.rowCount() < updatePeak(office.formatKey(), office.rowCount()))
                 .map(OfficeStatus::formatKey)
                 .collect(Collectors.toSet());
     }

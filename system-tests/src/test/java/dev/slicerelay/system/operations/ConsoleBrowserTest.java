@@ -1,10 +1,9 @@
 package dev.slicerelay.system.operations;
 
-import dev.slicerelay.model.Release;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.slicerelay.model.Release;
 import dev.slicerelay.system.ClusterFixture;
 import dev.slicerelay.system.ShopSchema;
 import dev.slicerelay.system.migration.ActivationTest;
@@ -15,6 +14,7 @@ import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Ports;
 import dev.slicerelay.testkit.Queries;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -91,7 +91,8 @@ final class ConsoleBrowserTest {
             OfficeProcess loser = cluster.startOffice("1", DatabaseKind.SQLITE);
             cluster.startDevice("2", "till", List.of(edge), "--no-page-merge");
             fixture.awaitExactSlices(List.of(loser));
-            cluster.runHelperCommand("wait", "--office", "2", "--device", "till", "--timeout", "2m").requireSuccess();
+            cluster.runHelperCommand("wait", "--office", "2", "--device", "till", "--timeout", "2m")
+                    .requireSuccess();
             browser.driver().get("https://" + address + "/");
             browser.waitForText("#moves", "No recent commit");
 
@@ -113,7 +114,9 @@ final class ConsoleBrowserTest {
             enterSearch(browser, "2499");
             browser.waitForText("#offices tbody", "2499", "never connected");
             enterSearch(browser, "rejected");
-            assertThat(browser.findElement("#offices tbody").getText()).startsWith("1 live, degraded").doesNotContain("till");
+            assertThat(browser.findElement("#offices tbody").getText())
+                    .startsWith("1 live, degraded")
+                    .doesNotContain("till");
             browser.findElement("#moves a[href='#office=2%2Ftill']").click();
             browser.waitForText("#devices", "2/till live", "2 never connected");
             browser.waitForText("#office-figures", Release.VERSION, edge);
