@@ -56,6 +56,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Live deliveries to thousands of offices](many-sessions.md)
 - [Two releases on one protocol](protocol-versions.md)
 - [Pacing large transfers by the uplink's queueing delay](uplink-pacing.md)
+- [Warming up the code of a move](warm-up.md)
 - [Continuing a transfer on any relay](transfer-progress.md)
 
 ## Edges and office writes

@@ -144,6 +144,7 @@ public final class RelayNode implements AutoCloseable {
         openCheckpoint(source, replica, feed);
         feedThread.start();
         publisher.start(operations);
+        resources.addResource(new WarmUp(replica, spillDirectory.resolve("warm-up")));
         resources.addResource(publisher::beginShutdown);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);
     }
