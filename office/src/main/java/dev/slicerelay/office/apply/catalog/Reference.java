@@ -80,7 +80,11 @@ public final class Reference {
 
     /** Returns the value by which a parent row is referenced, or null if it cannot be. */
     public byte @Nullable [] encodeParent(byte[] image) {
-        return addTarget(encoder.encodeParent(parentReader.wrap(image)));
+        return encodeParent(parentReader.wrap(image));
+    }
+
+    public byte @Nullable [] encodeParent(Row row) {
+        return addTarget(encoder.encodeParent(row));
     }
 
     private byte @Nullable [] addTarget(byte @Nullable [] value) {

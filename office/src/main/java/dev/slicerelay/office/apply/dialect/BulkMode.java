@@ -3,7 +3,7 @@ package dev.slicerelay.office.apply.dialect;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import java.sql.SQLException;
 
-/** Writes with foreign keys suspended, which are then validated for whole tables. */
+/** Writes with foreign keys suspended, which are then validated for whole tables, or for the written values. */
 public interface BulkMode {
     /** Returns whether a transaction can suspend foreign keys, with no effect on readers or triggers. */
     boolean isAllowed() throws SQLException;
@@ -14,6 +14,11 @@ public interface BulkMode {
     /** Returns whether dropping an index in a transaction has no effect on readers. */
     default boolean canDropIndexes() {
         return true;
+    }
+
+    /** Returns whether looking up the written values costs less than {@link #hasOrphan}, however many they are. */
+    default boolean prefersProbes() {
+        return false;
     }
 
     /** Scans for a row that violates {@code key}, at the end of the transaction. */

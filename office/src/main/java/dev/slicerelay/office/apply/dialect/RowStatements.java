@@ -94,6 +94,11 @@ public interface RowStatements {
 
     int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException;
 
+    /** Returns whether a large delivery is faster in statements of several chunks. */
+    default boolean prefersLargeBatches() {
+        return false;
+    }
+
     /** Returns whether {@link #runWithoutChecks} runs its action. */
     default boolean canIgnoreChecks() {
         return false;
@@ -152,6 +157,13 @@ public interface RowStatements {
     int executeForMatches(String prefix, List<Lookup.Match> matches, String suffix, RowBatch rows) throws SQLException;
 
     void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException;
+
+    /** Returns the number of {@code rows}, which are distinct, for which {@code lookup} finds a row. One with several may count for each. */
+    default long countMatches(Lookup lookup, RowBatch rows) throws SQLException {
+        long[] count = new long[1];
+        findMatches(lookup, rows, (_, _) -> count[0]++);
+        return count[0];
+    }
 
     /** Streams the images of a query for all columns of {@code table}, with one row in memory. A failure may close the connection. */
     void scanImages(Schema schema, int table, String sql, Consumer<byte[]> consumer) throws SQLException;

@@ -98,6 +98,25 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
                         + lockingClause + ") found");
     }
 
+    static ArrayStatement createCount(Lookup lookup) {
+        List<Lookup.Match> values = lookup.matches();
+        if (values.size() == 1 && values.getFirst().valueColumn().kind().isLong()) {
+            // One index scan for an array costs a third less than one for each element.
+            Lookup.Match value = values.getFirst();
+            return new ArrayStatement(
+                    "SELECT count(*), 1 AS _slicerelay_position FROM " + lookup.from() + " WHERE " + value.expression()
+                            + " " + value.localColumn().equalityOperator() + " ANY (ARRAY(SELECT "
+                            + formatValue(values, 0) + " FROM ",
+                    values,
+                    "))");
+        }
+        return new ArrayStatement(
+                "SELECT count(*), 1 AS _slicerelay_position FROM ",
+                values,
+                " WHERE EXISTS (SELECT FROM " + lookup.from() + " WHERE " + formatEqualities(values, 0, values.size())
+                        + " OFFSET 0)");
+    }
+
     /** Returns the statement for the one input row in a PL/pgSQL record. */
     String formatForRecord(String variable) {
         return prefix + "(SELECT "

@@ -21,7 +21,8 @@ record PostgresBulkMode(SqlSession session) implements BulkMode {
     @Override
     public void beginWrites() throws SQLException {
         List<String> parents = session.queryList(
-                "SELECT DISTINCT confrelid::regclass::text FROM pg_constraint WHERE contype = 'f'",
+                "SELECT DISTINCT confrelid::regclass::text FROM pg_constraint WHERE contype = 'f'"
+                        + " AND confrelid IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '_slicerelay_notify')",
                 result -> result.getString(1));
         try {
             if (!parents.isEmpty()) {
@@ -36,6 +37,11 @@ record PostgresBulkMode(SqlSession session) implements BulkMode {
     @Override
     public boolean canDropIndexes() {
         return false;
+    }
+
+    @Override
+    public boolean prefersProbes() {
+        return true;
     }
 
     @Override

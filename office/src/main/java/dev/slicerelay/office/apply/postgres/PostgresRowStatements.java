@@ -143,6 +143,11 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     @Override
+    public boolean prefersLargeBatches() {
+        return true;
+    }
+
+    @Override
     public boolean canReplaceRows(BoundTable table) throws SQLException {
         return RowReplacement.supportsTable(dialect.getSession(), table);
     }
@@ -163,6 +168,12 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
+        KeyRanges ranges = table.getLocal().hasRules()
+                ? null
+                : KeyRanges.findRanges(table, keys).orElse(null);
+        if (ranges != null) {
+            return ranges.deleteRows(dialect.getSession(), table);
+        }
         return executeWrite(table, Operation.DELETE, getWrite(table, Operation.DELETE, List.of()), keys);
     }
 
@@ -290,6 +301,13 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
         executeQuery(ArrayStatement.createQuery(lookup), rows, consumer);
+    }
+
+    @Override
+    public long countMatches(Lookup lookup, RowBatch rows) throws SQLException {
+        long[] count = new long[1];
+        executeQuery(ArrayStatement.createCount(lookup), rows, (_, result) -> count[0] = result.getLong(1));
+        return count[0];
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.strategy.ApplyStrategy;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index and foreign key work of a transaction with {@link ApplyStrategy.Bulk}.
@@ -40,6 +42,10 @@ final class BulkLoad {
     private final Dialect dialect;
     private final BoundSchema schema;
     private final RunLookahead lookahead;
+
+    /** Null if the foreign keys of every unchecked write are validated by scans. */
+    private final @Nullable ReferenceProber prober;
+
     /** The length from which a run is written unchecked, and its foreign keys are validated afterwards. */
     private final long minUncheckedRowCount;
 
@@ -65,6 +71,9 @@ final class BulkLoad {
         lookahead = new RunLookahead(chunks);
         requireBulkMode();
         dialect.getBulkMode().beginWrites();
+        prober = dialect.getBulkMode().prefersProbes()
+                ? new ReferenceProber(dialect.getRowStatements(), deliveryRowCount)
+                : null;
         minUncheckedRowCount = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount
                 ? 0
                 : Math.min(
@@ -74,6 +83,9 @@ final class BulkLoad {
 
     /** Prepares for writing {@code chunk}, which starts at the delivery's row {@code firstRow}, with no checks. Returns false if checking its rows costs less. */
     boolean prepareChunk(BoundTable table, Message.Chunk chunk, long firstRow) throws SQLException {
+        if (prober != null) {
+            return true;
+        }
         if (chunk.table() != runTable || chunk.operation() != runOperation) {
             runTable = chunk.table();
             runOperation = chunk.operation();
@@ -91,6 +103,20 @@ final class BulkLoad {
             deferIndexMaintenance(table, firstRow);
         }
         return unvalidatedKeys.containsAll(keys);
+    }
+
+    /** Follows the unchecked write of {@code rows}, which are like those of {@code chunk}. {@code isComplete} if it has written all. */
+    void finishWrite(BoundTable table, Message.Chunk chunk, RowBatch rows, boolean isComplete) throws SQLException {
+        if (prober == null) {
+            return;
+        }
+        List<LocalCatalog.LocalForeignKey> keys =
+                schema.listViolableKeys(table, chunk.operation(), chunk.changedColumns());
+        boolean isProven = prober.proveWrite(table, chunk.operation(), chunk.changedColumns(), rows, isComplete);
+        // A local key may have a local column, which no row of the delivery shows.
+        keys.stream()
+                .filter(key -> !isProven || !schema.getReplicatedKeys().contains(key))
+                .forEach(unvalidatedKeys::add);
     }
 
     boolean hasSecondaryIndexes(BoundTable table) {

@@ -114,11 +114,39 @@ public final class ChangeApplier {
                 && !(storedRowCount > 0
                         && schema.hasLocalForeignKeys()
                         && dialect.getTransactions().canMaskViolations());
+        ChunkWindow window = new ChunkWindow(schema.getSchema());
+        boolean usesWindows = dialect.getRowStatements().prefersLargeBatches()
+                && !(attempt.strategy() instanceof ApplyStrategy.Isolating);
         long firstRow = 0;
         for (Message.Chunk chunk : chunks) {
-            applyChunk(chunk, firstRow);
+            if (!window.canAdd(chunk)) {
+                applyWindow(window);
+            }
+            if (usesWindows && window.canAdd(chunk)) {
+                window.addChunk(chunk);
+            } else {
+                applyChunk(chunk, firstRow);
+            }
             firstRow += chunk.rowCount();
         }
+        applyWindow(window);
+    }
+
+    /** Applies and clears {@code window}. If it has a refused row, only the chunk with that row is checked. */
+    private void applyWindow(ChunkWindow window) throws SQLException {
+        if (window.getChunks().isEmpty()) {
+            return;
+        }
+        Message.Chunk first = window.getChunks().getFirst();
+        BoundTable table = schema.getTable(first.table());
+        boolean maySort =
+                schema.getCycle(first.table()) < 0 && !table.getLocal().hasTriggers();
+        if (!tryWriteDirect(table, first, window.createBatch(table, maySort), 0)) {
+            for (Message.Chunk chunk : window.getChunks()) {
+                applyChunk(chunk, 0);
+            }
+        }
+        window.clear();
     }
 
     /** Applies changes that precede a delivery, and checks each row under any strategy. */
@@ -141,20 +169,8 @@ public final class ChangeApplier {
             return;
         }
         RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
-        if (!isDelete) {
-            queueCaseFoldedChildren(table, rows);
-        }
-        if (table.allowsDirect(chunk.operation())
-                && !isNearPendingChanges(table, isDelete, rows)
-                && (bulkLoad == null ? isDirect(table, chunk) : bulkLoad.prepareChunk(table, chunk, firstRow))) {
-            cycleHasDirectWrites = true;
-            if (writer.writeChunk(
-                    table,
-                    chunk,
-                    rows,
-                    bulkLoad == null ? table.hasSecondaryIndexes() : bulkLoad.hasSecondaryIndexes(table))) {
-                return;
-            }
+        if (tryWriteDirect(table, chunk, rows, firstRow)) {
+            return;
         }
         List<Change> changes = new ArrayList<>(rows.size());
         for (int index = 0; index < rows.size(); index++) {
@@ -166,6 +182,28 @@ public final class ChangeApplier {
             changes.add(change);
         }
         applyChanges(table, changes);
+    }
+
+    /** Writes {@code rows}, which are like those of {@code chunk}, without checks. Returns false if some or all of them remain. */
+    private boolean tryWriteDirect(BoundTable table, Message.Chunk chunk, RowBatch rows, long firstRow)
+            throws SQLException {
+        boolean isDelete = chunk.operation() == Operation.DELETE;
+        enterCycle(isDelete ? -1 : schema.getCycle(chunk.table()));
+        if (!isDelete) {
+            queueCaseFoldedChildren(table, rows);
+        }
+        if (!table.allowsDirect(chunk.operation())
+                || isNearPendingChanges(table, isDelete, rows)
+                || !(bulkLoad == null ? isDirect(table, chunk) : bulkLoad.prepareChunk(table, chunk, firstRow))) {
+            return false;
+        }
+        cycleHasDirectWrites = true;
+        if (bulkLoad == null) {
+            return writer.writeChunk(table, chunk, rows, table.hasSecondaryIndexes());
+        }
+        boolean isComplete = writer.writeChunk(table, chunk, rows, bulkLoad.hasSecondaryIndexes(table));
+        bulkLoad.finishWrite(table, chunk, rows, isComplete);
+        return isComplete;
     }
 
     /** Queues the changes that are held because one of {@code rows} was missing, in whatever case they reference it. */

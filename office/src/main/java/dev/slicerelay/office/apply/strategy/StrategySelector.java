@@ -57,7 +57,9 @@ public final class StrategySelector {
                 || (schemaChange == SchemaChange.MIGRATION
                         && dialect.getBulkMode().canDropIndexes());
         return allowsBulk
-                        && rowCount >= Math.max(MIN_BULK_ROW_COUNT, storedRowCount / SCANNED_ROWS_PER_CHECK)
+                        && rowCount >= MIN_BULK_ROW_COUNT
+                        && (dialect.getBulkMode().prefersProbes()
+                                || rowCount >= storedRowCount / SCANNED_ROWS_PER_CHECK)
                         && dialect.getBulkMode().isAllowed()
                 ? new ApplyStrategy.Bulk()
                 : new ApplyStrategy.Direct();
