@@ -58,6 +58,9 @@ public final class ChangeLog {
 
     private @Nullable Schema preparedSchema;
 
+    /** In an overlay, whose stored schema is already the delivered one, the schema from before the commit. */
+    private @Nullable Schema schemaBeforeMerge;
+
     public ChangeLog(Dialect dialect) {
         this.dialect = dialect;
         entryTable = new ChangeTable(dialect);
@@ -164,8 +167,9 @@ public final class ChangeLog {
                                 + ". Correct the option, or add a rule for them."));
     }
 
-    /** Returns the recorder of a transaction that leads from {@code stored} to the prepared schema {@code next}. */
-    public ChangeRecorder createRecorder(@Nullable Schema stored, Schema next) {
+    /** Returns the recorder of a transaction that leads from {@code storedSchema} to the prepared schema {@code next}. */
+    public ChangeRecorder createRecorder(@Nullable Schema storedSchema, Schema next) {
+        Schema stored = schemaBeforeMerge == null ? storedSchema : schemaBeforeMerge;
         if (tableIds.isEmpty()) {
             return ChangeRecorder.NONE;
         }
@@ -218,9 +222,10 @@ public final class ChangeLog {
     }
 
     /** Returns this log on {@code overlay}, a page merge's uncommitted version, from which it deletes the merge's {@link #listEntries}. */
-    public ChangeLog takeOverCommit(Dialect overlay, long commitCount) throws SQLException {
+    public ChangeLog takeOverCommit(Dialect overlay, @Nullable Schema stored, long commitCount) throws SQLException {
         ChangeLog copy = new ChangeLog(overlay);
         copy.tableIds = tableIds;
+        copy.schemaBeforeMerge = stored;
         maxEntryCounts.clear();
         if (!tableIds.isEmpty()) {
             overlay.getSession()

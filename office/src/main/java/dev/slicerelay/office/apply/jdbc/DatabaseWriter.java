@@ -348,15 +348,10 @@ final class DatabaseWriter implements AutoCloseable {
 
     /** Returns false, with nothing changed, if the delivery needs SQL. */
     private boolean tryMerge(TransactionWork work, long rowCount) throws SQLException {
-        SchemaChange schemaChange = compareSchema(work.schema());
-        if (schemaChange == SchemaChange.MIGRATION) {
-            mergeReporter.reportSchemaChange(rowCount);
-            return false;
-        }
         if (!isMergeWithinRemovalLimits()) {
             return false;
         }
-        boolean isFirstLoad = schemaChange == SchemaChange.FIRST_SCHEMA;
+        boolean isFirstLoad = storedSchema == null;
         Optional<DeliveryMerger.Commit> commit = deliveryMerger.tryMerge(
                 work,
                 rowCount,

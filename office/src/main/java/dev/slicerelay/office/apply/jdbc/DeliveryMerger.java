@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.office.apply.changelog.ChangeLog;
+import dev.slicerelay.office.apply.migration.AdditiveChange;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.merge.MergeOutcome;
 import dev.slicerelay.office.apply.merge.MergeRequest;
@@ -53,28 +55,24 @@ final class DeliveryMerger {
             LongFunction<StoredState> nextState)
             throws SQLException {
         long startNanos = System.nanoTime();
-        boolean isFirstLoad = storedSchema == null;
-        LocalState local = isFirstLoad
-                ? new LocalState(work.schema(), new PendingChanges(work.schema()), List.of())
-                : work.previous();
-        OverlayWriter writer = new OverlayWriter(
-                new TransactionWork(work.schema(), local, work.action(), work.to(), true, work.chunks(), work.keys()),
-                state,
-                nextState,
-                drift,
-                executor.getChangeLog(),
-                !hasRemovalLimits);
+        boolean changesSchema = !work.schema().equals(storedSchema);
+        if (storedSchema != null && changesSchema && !isAdditive(work, storedSchema)) {
+            reporter.reportSchemaChange(rowCount);
+            return Optional.empty();
+        }
+        ChangeLog changeLog = executor.getChangeLog();
+        OverlayWriter writer = new OverlayWriter(work, storedSchema, state, nextState, drift, changeLog, !hasRemovalLimits);
         MergeRequest request = new MergeRequest(
-                local.schema(),
-                local.pending(),
+                storedSchema,
+                changesSchema ? work.schema() : work.previous().schema(),
+                writer::getPending,
                 work.chunks(),
                 state,
                 nextState,
                 executor::findCatalog,
                 pollWrites,
-                isFirstLoad ? () -> executor.createEmptyTables(work) : null,
-                executor.getChangeLog()
-                        .listEntries(storedSchema, work.schema(), work.chunks(), state.commitCount() + 1),
+                changesSchema ? () -> writer.setMigratedState(executor.planMigration(work, storedSchema)) : null,
+                changeLog.listEntries(storedSchema, work.schema(), work.chunks(), state.commitCount() + 1),
                 writer);
         boolean isCommitted = false;
         try {
@@ -92,11 +90,15 @@ final class DeliveryMerger {
             }
         } finally {
             if (!isCommitted) {
-                writer.discardChanges();
-                if (isFirstLoad) {
-                    local.pending().close();
-                }
+                writer.setMigratedState(work.previous());
             }
         }
+    }
+
+    /** A migration also drops the retired tables, and looks for orphans again. */
+    private static boolean isAdditive(TransactionWork work, Schema storedSchema) {
+        return work.previous().schema().equals(storedSchema)
+                && work.previous().orphanTables().isEmpty()
+                && AdditiveChange.isAdditive(storedSchema, work.schema());
     }
 }

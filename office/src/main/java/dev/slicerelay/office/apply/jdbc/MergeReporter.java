@@ -35,8 +35,8 @@ final class MergeReporter {
     }
 
     void reportSchemaChange(long rowCount) {
-        LOG.info("Applying a delivery of {} rows through SQL: it changes the schema", rowCount);
-        slowPath = "applied through SQL: it changes the schema";
+        LOG.info("Applying a delivery of {} rows through SQL: it changes or removes a table or column", rowCount);
+        slowPath = "applied through SQL: it changes or removes a table or column";
     }
 
     void reportDecline(long rowCount, String reason) {

@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.model.Schema;
+import org.jspecify.annotations.Nullable;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.changelog.ChangeLog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.merge.RemainderWriter;
@@ -27,6 +30,10 @@ final class OverlayWriter implements RemainderWriter {
     private final DriftMonitor drift;
     private final ChangeLog changeLog;
     private final boolean mayRefuseRows;
+    private final @Nullable Schema storedSchema;
+    /** The state in the merged pages. */
+    private LocalState mergedState;
+
     private LocalState state;
     private long exceptionWriteCount;
     private boolean needsAudit;
@@ -38,6 +45,7 @@ final class OverlayWriter implements RemainderWriter {
      */
     OverlayWriter(
             TransactionWork work,
+            @Nullable Schema storedSchema,
             StoredState previousState,
             LongFunction<StoredState> nextState,
             DriftMonitor drift,
@@ -49,7 +57,23 @@ final class OverlayWriter implements RemainderWriter {
         this.nextState = nextState;
         this.drift = drift;
         this.mayRefuseRows = mayRefuseRows;
-        state = work.previous();
+        this.storedSchema = storedSchema;
+        mergedState = work.previous();
+        state = mergedState;
+    }
+
+    /** Discards all changes, and takes ownership of {@code migrated} unless it is the delivery's previous state. */
+    void setMigratedState(LocalState migrated) throws SQLException {
+        discardChanges();
+        if (mergedState.pending() != work.previous().pending()) {
+            mergedState.pending().close();
+        }
+        mergedState = migrated;
+        state = migrated;
+    }
+
+    PendingChanges getPending() {
+        return mergedState.pending();
     }
 
     @Override
@@ -83,9 +107,9 @@ final class OverlayWriter implements RemainderWriter {
         Set<String> missingRows = mayRefuseRows ? Set.of() : listMissingRows(overlay);
         long commitCount = previousState.commitCount() + 1;
         WorkExecutor executor =
-                new WorkExecutor(overlay, stateTables, overlayDrift, changeLog.takeOverCommit(overlay, commitCount));
+                new WorkExecutor(overlay, stateTables, overlayDrift, changeLog.takeOverCommit(overlay, storedSchema, commitCount));
         WorkExecutor.Result result = executor.executeWork(
-                        new TransactionWork(work.schema(), work.previous(), remainder::applyChunks, work.to(), true),
+                        new TransactionWork(work.schema(), mergedState, remainder::applyChunks, work.to(), true),
                         new SqlAttempt(strategy, false),
                         work.schema())
                 .orElseThrow();
@@ -114,10 +138,10 @@ final class OverlayWriter implements RemainderWriter {
 
     @Override
     public void discardChanges() throws SQLException {
-        if (state.pending() != work.previous().pending()) {
+        if (state.pending() != mergedState.pending()) {
             state.pending().close();
         }
-        state = work.previous();
+        state = mergedState;
         state.pending().rollbackTransaction();
         exceptionWriteCount = 0;
         needsAudit = false;
@@ -128,7 +152,10 @@ final class OverlayWriter implements RemainderWriter {
     }
 
     /** Follows the merge's commit. The caller takes ownership of the result's pending changes, and must commit them. */
-    LocalState takeState() {
+    LocalState takeState() throws SQLException {
+        if (mergedState.pending() != state.pending() && mergedState.pending() != work.previous().pending()) {
+            mergedState.pending().close();
+        }
         if (needsAudit) {
             drift.recordExternalWrite();
         }

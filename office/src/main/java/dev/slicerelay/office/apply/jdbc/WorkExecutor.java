@@ -67,6 +67,7 @@ final class WorkExecutor {
     private ChangeRecorder recorder = ChangeRecorder.NONE;
     private long catalogVersion;
     private boolean mayHaveUnconvertedValues;
+    private boolean isPlanning;
     private List<String> schemaProblems = List.of();
 
     /**
@@ -247,13 +248,23 @@ final class WorkExecutor {
                 && dialect.getTransactions().hasConcurrentWriters();
     }
 
-    /** Runs the migration of a first load without its rows, in a transaction that the caller must roll back. */
-    void createEmptyTables(TransactionWork load) throws SQLException {
-        TransactionWork work = new TransactionWork(load.schema(), load.previous(), _ -> {}, load.to(), true);
-        executeWithMigration(work, new SqlAttempt(new ApplyStrategy.Direct(), true), null)
-                .state()
-                .pending()
-                .close();
+    /**
+     * Runs the migration of {@code delivery} without its rows, in a transaction that the caller must roll back. The caller must also close
+     * the pending changes of the result.
+     */
+    LocalState planMigration(TransactionWork delivery, @Nullable Schema storedSchema) throws SQLException {
+        TransactionWork work = new TransactionWork(delivery.schema(), delivery.previous(), _ -> {}, delivery.to(), true);
+        recorder = ChangeRecorder.NONE;
+        isPlanning = true;
+        try {
+            LocalState state = executeWithMigration(
+                            work, new SqlAttempt(new ApplyStrategy.Direct(), storedSchema == null), storedSchema)
+                    .state();
+            state.pending().commitTransaction();
+            return state;
+        } finally {
+            isPlanning = false;
+        }
     }
 
     private Result executeWithMigration(TransactionWork work, SqlAttempt attempt, @Nullable Schema storedSchema)
@@ -366,7 +377,10 @@ final class WorkExecutor {
         Runnable unkeyedRowsUpdate = unkeyedRows.finishWork(bound, altersTables);
         boolean hasRetiredTables = !work.previous().schema().equals(storedSchema)
                 || !state.schema().equals(work.schema());
-        boolean needsRecount = migration.mayHaveChangedRowCount() || (!sameSchema && hasRetiredTables);
+        if (isPlanning && migration.hasRestoredObjects()) {
+            throw new RejectedWriteException("a table or column has been dropped by hand");
+        }
+        boolean needsRecount = !isPlanning && (migration.mayHaveChangedRowCount() || (!sameSchema && hasRetiredTables));
         long rowCount = needsRecount ? countRows(work.schema()) : 0;
         return new Result(
                 next, needsRecount ? rowCount - drift.getRowCount() : writer.getRowCountDelta() - unkeyedCount, () -> {

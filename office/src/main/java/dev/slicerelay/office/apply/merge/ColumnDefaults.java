@@ -22,15 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class ColumnDefaults {
     private static final List<String> CLOCK_DEFAULTS = List.of("CURRENT_TIMESTAMP", "CURRENT_DATE", "CURRENT_TIME");
 
-    private final SqlSession session;
     private final TableLayout layout;
     private final RecordWriter completed = new RecordWriter();
     private final RecordReader completedReader = new RecordReader();
     /** Each value is a record of one field. */
     private final Map<Integer, RecordReader> missingValues = new HashMap<>();
 
-    ColumnDefaults(SqlSession session, TableLayout layout) {
-        this.session = session;
+    ColumnDefaults(TableLayout layout) {
         this.layout = layout;
     }
 
@@ -40,7 +38,7 @@ final class ColumnDefaults {
         if ("NULL".equals(column.constantDefault())) {
             return Fields.createRecord(Collections.singletonList(null));
         }
-        String expression = readExpression(column);
+        String expression = getExpression(column);
         if (column.constantDefault() == null && !CLOCK_DEFAULTS.contains(expression.toUpperCase(Locale.ROOT))) {
             return null;
         }
@@ -70,7 +68,7 @@ final class ColumnDefaults {
             value = evaluateDefault(
                     column,
                     "CREATE TABLE t AS SELECT 1 AS id",
-                    "ALTER TABLE t ADD COLUMN " + formatDefinition(column, readExpression(column)));
+                    "ALTER TABLE t ADD COLUMN " + formatDefinition(column, getExpression(column)));
             missingValues.put(field, value);
         }
         return value;
@@ -80,17 +78,8 @@ final class ColumnDefaults {
         return "value " + SqliteAffinity.fromType(column.type()) + " DEFAULT (" + expression + ")";
     }
 
-    private String readExpression(LocalColumn column) {
-        try {
-            return session.queryList(
-                            "SELECT coalesce(max(dflt_value), 'NULL') FROM pragma_table_xinfo(?) WHERE name = ?",
-                            result -> result.getString(1),
-                            layout.getName().name(),
-                            column.name())
-                    .getFirst();
-        } catch (SQLException e) {
-            throw createFailure(column, e);
-        }
+    private String getExpression(LocalColumn column) {
+        return layout.defaultExpressions().getOrDefault(column.name(), "NULL");
     }
 
     private RecordReader evaluateDefault(LocalColumn column, String... statements) throws IOException {

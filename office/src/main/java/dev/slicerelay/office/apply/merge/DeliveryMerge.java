@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
@@ -177,7 +178,7 @@ final class DeliveryMerge {
         return new TableMerge(
                 layout,
                 new RowChanges(layout, keyColumns, hasFloatKey, space),
-                new LocalFields(dialect.getSession(), layout, columns, saved),
+                new LocalFields(layout, columns, saved),
                 tableRemainder,
                 space);
     }
@@ -203,7 +204,7 @@ final class DeliveryMerge {
         ownTables.add(new TableMerge(
                 layout,
                 new RowChanges(layout, keyColumns, false, space),
-                new LocalFields(dialect.getSession(), layout, columns, null),
+                new LocalFields(layout, columns, null),
                 null,
                 space));
         return ownTables.getLast();
@@ -222,6 +223,20 @@ final class DeliveryMerge {
             table.putRow(
                     change.id(),
                     Fields.createRecord(Arrays.asList(null, change.tableName(), change.rowKey(), change.operation())));
+        }
+    }
+
+    /** Writes {@code rows} to one of the office's own tables. Each has all columns, of which the first is the rowid. */
+    void putRows(TableName name, List<List<@Nullable Object>> rows) throws IOException, SQLException {
+        if (rows.isEmpty()) {
+            return;
+        }
+        TableLayout layout = catalog.getLayout(name);
+        List<String> columns = layout.fields().stream().map(LocalColumn::name).toList();
+        TableMerge table = addOwnTable(layout, columns, columns.subList(0, 1));
+        for (List<@Nullable Object> row : rows) {
+            List<@Nullable Object> values = new ArrayList<>(row);
+            table.putRow(((Number) requireNonNull(values.set(0, null))).longValue(), Fields.createRecord(values));
         }
     }
 
@@ -290,7 +305,7 @@ final class DeliveryMerge {
         return new TableMerge(
                 layout,
                 unusedMerge.getRows(),
-                new LocalFields(dialect.getSession(), layout, columns, null),
+                new LocalFields(layout, columns, null),
                 null,
                 space);
     }

@@ -192,7 +192,18 @@ final class LayoutCatalog {
             }
         }
         return new TableLayout(
-                table, fields, rowidField, tree, trees, computedIndexes, getTriggerOperations(table.name()), reasons);
+                table, fields, readDefaultExpressions(table), rowidField, tree, trees, computedIndexes, getTriggerOperations(table.name()), reasons);
+    }
+
+    private Map<String, String> readDefaultExpressions(LocalTable table) throws SQLException {
+        Map<String, String> expressions = new HashMap<>();
+        for (Map.Entry<String, String> column : session.queryList(
+                "SELECT name, dflt_value FROM pragma_table_xinfo(?) WHERE dflt_value IS NOT NULL",
+                result -> Map.entry(result.getString(1), result.getString(2)),
+                table.name().name())) {
+            expressions.put(column.getKey(), column.getValue());
+        }
+        return expressions;
     }
 
     private List<LocalColumn> listStoredColumns(LocalTable table) throws SQLException {

@@ -34,10 +34,10 @@ final class LocalFields {
     private @Nullable String insertDeclineReason;
 
     /** {@code savedValues} is null if the local values of a deleted row are not saved. */
-    LocalFields(SqlSession session, TableLayout layout, List<String> suppliedColumns, @Nullable SavedValues savedValues)
+    LocalFields(TableLayout layout, List<String> suppliedColumns, @Nullable SavedValues savedValues)
             throws IOException {
         this.savedValues = savedValues;
-        defaults = new ColumnDefaults(session, layout);
+        defaults = new ColumnDefaults(layout);
         insertedValues = new RecordReader[layout.fields().size()];
         BitSet supplied = new BitSet();
         for (String name : suppliedColumns) {

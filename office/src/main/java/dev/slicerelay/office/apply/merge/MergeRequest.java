@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.function.Supplier;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.changelog.LoggedChange;
@@ -15,20 +16,22 @@ import org.jspecify.annotations.Nullable;
  * A complete delivery to merge.
  *
  * @param schema the local schema, which includes retired tables
+ * @param pending returns the exceptions, as of the last {@code migrate}
  * @param nextState returns the state to commit, given the number of inserted minus deleted rows
  * @param cachedCatalogs returns the catalog of a schema version, or null if it must be read
  * @param pollWrites polls the write monitor
- * @param createSchema for a first load, creates and stores {@code schema} in the open SQL transaction; otherwise null
+ * @param migrate null unless the schema changes; migrates to {@code schema} in the open SQL transaction, which will be rolled back
  * @param loggedChanges the entries to add to the change log
  */
 public record MergeRequest(
+        @Nullable Schema storedSchema,
         Schema schema,
-        PendingChanges pending,
+        Supplier<PendingChanges> pending,
         Iterable<Message.Chunk> chunks,
         StateTables.StoredState previousState,
         LongFunction<StateTables.StoredState> nextState,
         LongFunction<@Nullable LocalCatalog> cachedCatalogs,
         SqlAction pollWrites,
-        @Nullable SqlAction createSchema,
+        @Nullable SqlAction migrate,
         List<LoggedChange> loggedChanges,
         RemainderWriter remainderWriter) {}

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -123,26 +124,26 @@ public final class PageMerger {
             MergeRequest request, Map<Integer, String> declinedTables, long catalogVersion, SortSpace space)
             throws IOException, SQLException {
         request.remainderWriter().discardChanges();
-        SchemaCreation creation =
-                request.createSchema() == null ? null : planCreation(request.schema(), request.createSchema());
+        SchemaExtension extension =
+                request.migrate() == null ? null : planExtension(request, request.migrate());
         LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);
-        LayoutCatalog catalog = creation == null
+        LayoutCatalog catalog = extension == null
                 ? new LayoutCatalog(dialect.getSession(), cached != null ? cached : dialect.readCatalog())
-                : creation.getCatalog();
+                : extension.getCatalog();
         MergePlan plan = new MergePlan(dialect, request.schema(), catalog, request.chunks(), declinedTables);
         DeliveryMerge delivery =
                 new DeliveryMerge(dialect, new Remainder(request.schema(), catalog, plan, space), space);
-        try (ExceptionOverlap exceptions = new ExceptionOverlap(request.schema(), request.pending())) {
+        try (ExceptionOverlap exceptions = new ExceptionOverlap(request.schema(), request.pending().get())) {
             delivery.prepareChunks(request.chunks(), exceptions);
         }
         delivery.addLoggedChanges(request.loggedChanges());
-        return new PreparedMerge(request, catalogVersion, creation, delivery, space);
+        return new PreparedMerge(request, catalogVersion, extension, delivery, space);
     }
 
-    private SchemaCreation planCreation(Schema schema, SqlAction createSchema) throws SQLException {
+    private SchemaExtension planExtension(MergeRequest request, SqlAction migrate) throws SQLException {
         try {
-            dialect.getTransactions().beginTransaction();
-            return new SchemaCreation(dialect, schema, createSchema);
+            dialect.getTransactions().beginTransaction(request.storedSchema() == null ? ForeignKeys.ENFORCED : ForeignKeys.SUSPENDED, false);
+            return new SchemaExtension(dialect, request.storedSchema(), request.schema(), migrate);
         } finally {
             isRollbackFailed = true;
             dialect.getTransactions().rollbackTransaction();
@@ -154,7 +155,7 @@ public final class PageMerger {
     private final class PreparedMerge implements PageEdit<MergeOutcome.Merged> {
         private final MergeRequest request;
         private final long catalogVersion;
-        private final @Nullable SchemaCreation creation;
+        private final @Nullable SchemaExtension extension;
         private final DeliveryMerge delivery;
         private final SortSpace space;
         private long mergedRowCountDelta;
@@ -165,12 +166,12 @@ public final class PageMerger {
         PreparedMerge(
                 MergeRequest request,
                 long catalogVersion,
-                @Nullable SchemaCreation creation,
+                @Nullable SchemaExtension extension,
                 DeliveryMerge delivery,
                 SortSpace space) {
             this.request = request;
             this.catalogVersion = catalogVersion;
-            this.creation = creation;
+            this.extension = extension;
             this.delivery = delivery;
             this.space = space;
         }
@@ -188,10 +189,11 @@ public final class PageMerger {
             if (dialect.readCatalogVersion() != catalogVersion) {
                 throw new ConflictException(CONCURRENT_CHANGE_REASON);
             }
-            if (creation != null) {
-                creation.createObjects(editor, space);
+            if (extension != null) {
+                extension.createObjects(editor, space);
                 delivery.putSingletonRow(
                         "_slicerelay_schema", Map.of("definition", SchemaCodec.encodeSchema(request.schema())));
+                delivery.putRows(SchemaExtension.EXCEPTION_TABLE, extension.getExceptions());
             }
             mergedRowCountDelta = delivery.mergeReplicatedTables(editor);
             StateTables.StoredState state = request.nextState().apply(mergedRowCountDelta);
@@ -249,8 +251,8 @@ public final class PageMerger {
         public void rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
             Map<Integer, Integer> movedRoots =
                     editor.rebaseChanges(changes, delivery.mergeLocalChanges(editor, changes));
-            if (creation != null) {
-                creation.rebaseObjects(editor, space, movedRoots);
+            if (extension != null) {
+                extension.rebaseObjects(editor, space, movedRoots);
             }
             delivery.revalidateReferences(editor, changes);
         }

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -107,7 +108,7 @@ final class RowReverter {
         return suspects.values();
     }
 
-    /** A table of a first load is not in the committed version. */
+    /** A table that the delivery creates is not in the committed version. */
     boolean hasBaseTable(TableName table) throws SQLException {
         return session.hasRows("SELECT 1 FROM pragma_table_info(?, ?)", table.name(), BASE);
     }
@@ -188,6 +189,17 @@ final class RowReverter {
     private boolean tryRestoreRows(RevertedKeys table) throws SQLException {
         TableLayout layout = table.getTable().getLayout();
         List<String> columns = layout.listInsertedColumns();
+        // A column that the delivery adds gets its default.
+        List<String> baseColumns = session.queryList(
+                "SELECT name FROM pragma_table_xinfo(?, ?)",
+                result -> result.getString(1),
+                layout.getName().name(),
+                BASE);
+        for (LocalColumn column : layout.fields()) {
+            if (!baseColumns.contains(column.name())) {
+                columns.remove(SqlText.quoteName(column.name()));
+            }
+        }
         String insertion = " INTO main." + layout.getName().toSql() + " (" + String.join(", ", columns) + ") SELECT "
                 + SqlText.joinEach(columns, ", ", column -> "p." + column) + table.formatPendingRows(BASE);
         long rowCount = session.executeUpdate("INSERT OR IGNORE" + insertion);

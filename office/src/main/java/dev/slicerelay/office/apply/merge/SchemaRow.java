@@ -34,13 +34,25 @@ record SchemaRow(
                         result.getString(6)));
     }
 
-    /** Inserts or replaces {@code rows}, each with the root page that {@code rootPages} gives for its name. */
-    static void writeRows(List<SchemaRow> rows, ToIntFunction<String> rootPages, DatabaseEditor editor, SortSpace space)
+    /** Returns whether both are the same table in the same b-tree, whatever their statements. */
+    boolean isSameTable(SchemaRow other) {
+        return type.equals("table")
+                && other.type.equals(type)
+                && other.rowid == rowid
+                && other.name.equals(name)
+                && other.rootPage == rootPage;
+    }
+
+    /** Deletes {@code removedRows}, and then inserts or replaces {@code rows}, each with the result of {@code rootPages}. */
+    static void writeRows(List<SchemaRow> removedRows, List<SchemaRow> rows, ToIntFunction<SchemaRow> rootPages, DatabaseEditor editor, SortSpace space)
             throws IOException {
         ChangeSorter changes = new ChangeSorter(space, KeyOrder.ROWID);
+        for (SchemaRow row : removedRows) {
+            changes.addRowDelete(row.rowid);
+        }
         for (SchemaRow row : rows) {
             RecordReader record = Fields.createRecord(Arrays.<@Nullable Object>asList(
-                    row.type, row.name, row.tableName, rootPages.applyAsInt(row.name), row.sql));
+                    row.type, row.name, row.tableName, rootPages.applyAsInt(row), row.sql));
             changes.addRow(row.rowid, record.getBytes(), record.getOffset(), record.getLength());
         }
         editor.mergeChanges(DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, KeyOrder.ROWID, changes.openCursor(), 0, null);

@@ -92,11 +92,11 @@ final class TableConversion implements PageEdit<Long> {
         List<String> columns =
                 newLayout.fields().stream().map(LocalColumn::name).toList();
         sourceFields = Fields.toArray(oldLayout.findFields(columns));
-        oldFields = new LocalFields(session, oldLayout, columns, null);
+        oldFields = new LocalFields(oldLayout, columns, null);
         merge = new TableMerge(
                 newLayout,
                 new RowChanges(newLayout, SqlText.getColumnNames(table, table.keyColumns()), false, space),
-                new LocalFields(session, newLayout, columns, null),
+                new LocalFields(newLayout, columns, null),
                 null,
                 space);
     }
@@ -173,6 +173,6 @@ final class TableConversion implements PageEdit<Long> {
 
     private void writeSchemaRows(DatabaseEditor editor) throws IOException {
         SchemaRow.writeRows(
-                schemaRows, name -> newCatalog.getRootPage(requireNonNull(newTrees.get(name))), editor, space);
+                List.of(), schemaRows, row -> newCatalog.getRootPage(requireNonNull(newTrees.get(row.name()))), editor, space);
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * How SQLite stores a table.
  *
  * @param fields the stored columns in record order
+ * @param defaultExpressions the DEFAULT clause of each column that has one
  * @param rowidField the index of the column that is the rowid, for which records hold NULL, or -1
  * @param indexes the secondary indexes that have an entry of supplied or local fields for each row
  * @param computedIndexes the indexes with a condition, an expression or a generated column
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 record TableLayout(
         LocalTable local,
         List<LocalColumn> fields,
+        Map<String, String> defaultExpressions,
         int rowidField,
         TreeLayout tree,
         List<TreeLayout> indexes,
@@ -47,7 +49,7 @@ record TableLayout(
 
     /** Returns this layout for changes that SQLite has already made once, with their triggers. */
     TableLayout withoutDeclineReasons() {
-        return new TableLayout(local, fields, rowidField, tree, indexes, computedIndexes, Set.of(), Map.of());
+        return new TableLayout(local, fields, defaultExpressions, rowidField, tree, indexes, computedIndexes, Set.of(), Map.of());
     }
 
     @Nullable

@@ -33,7 +33,7 @@ class PageMergeDifferentialTest {
     private static final String SELECT_UNORDERED_SCHEMA = """
             SELECT type, name, tbl_name,
                 replace(replace(replace(replace(sql, char(10), ''), ' ', ''), 'WITHOUTROWID', ''), 'BIGINT', 'INTEGER')
-            FROM sqlite_schema WHERE name NOT GLOB 'sqlite_autoindex_t[0-9]_1'""";
+            FROM sqlite_schema WHERE name NOT GLOB 'sqlite_autoindex_t[0-9]*_1'""";
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("slicerelay.mergeSeeds", 16));
@@ -100,11 +100,14 @@ class PageMergeDifferentialTest {
                         directory.resolve("sql.db"),
                         initialStatements,
                         new SizeThresholds(OfficeDatabases.NO_PAGE_MERGE, minArrivalOrderRowCount))) {
-            merged.setSchema(slice.getSchema());
-            reference.setSchema(slice.getSchema());
             boolean isRestricted = false;
             boolean isConverted = false;
             for (int delivery = 0; delivery < DELIVERY_COUNT; delivery++) {
+                while (seed % 3 == 0 && delivery > 0 && random.nextInt(3) == 0) {
+                    slice.extendSchema();
+                }
+                merged.setSchema(slice.getSchema());
+                reference.setSchema(slice.getSchema());
                 List<Message.Chunk> chunks = new ArrayList<>();
                 do {
                     chunks.addAll(merged.encodeChanges(slice.changeRows(random.nextBoolean() ? 400 : 8)));
@@ -125,16 +128,7 @@ class PageMergeDifferentialTest {
                         .doesNotStartWith("The last");
                 assertSameContent(merged, reference, delivery, isConverted);
 
-                List<String> statements = additions.takeCleanupStatements();
-                for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
-                    statements.addAll(additions.drawCompatibleStatements());
-                }
-                while (seed % 2 == 1 && random.nextInt(5) < 2) {
-                    statements.addAll(additions.drawRestrictingStatements());
-                    isRestricted = true;
-                }
-                merged.executeSql(statements.toArray(String[]::new));
-                reference.executeSql(statements.toArray(String[]::new));
+                isRestricted |= runLocalStatements(additions, random, seed % 2 == 1, merged, reference);
                 if (seed % 8 < 2 && delivery == DELIVERY_COUNT / 2) {
                     isConverted = true;
                     convertTables(merged, reference);
@@ -146,6 +140,24 @@ class PageMergeDifferentialTest {
                 }
             }
         }
+    }
+
+    /** Returns whether SQL may have a part in later deliveries. */
+    private static boolean runLocalStatements(
+            RandomLocalAdditions additions, RandomGenerator random, boolean mayRestrict, TestOffice... offices)
+            throws SQLException {
+        List<String> statements = additions.takeCleanupStatements();
+        for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
+            statements.addAll(additions.drawCompatibleStatements());
+        }
+        int compatibleCount = statements.size();
+        while (mayRestrict && random.nextInt(5) < 2) {
+            statements.addAll(additions.drawRestrictingStatements());
+        }
+        for (TestOffice office : offices) {
+            office.executeSql(statements.toArray(String[]::new));
+        }
+        return statements.size() > compatibleCount;
     }
 
     private static void assertMerged(TestOffice merged, ConcurrentWriter writer, Mode mode, int delivery) {

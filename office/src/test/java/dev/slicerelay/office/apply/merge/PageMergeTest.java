@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.office.apply.jdbc.ConcurrentWriter;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -78,6 +79,42 @@ class PageMergeTest {
         assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
         assertThat(office.queryRows("SELECT name FROM product WHERE code = 'a'"))
                 .containsExactly("saw");
+    }
+
+    @Test
+    void addedTableAndColumnAppearInTheCommitOfTheirRows() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item#1: id bigint; name text"));
+        office.deliverChanges("+item|1|saw", "+item|2|axe", "+item|3|awl");
+        office.executeSql("CREATE TABLE sale (item_id INTEGER REFERENCES item)", "INSERT INTO sale VALUES (2), (3)");
+        office.deliverChanges("-item|3");
+        office.setSchema(TestSchemas.parseSchema(
+                "unit#3: id text", "item#1: id bigint; name text; size integer", "stock#2: id bigint; item_id bigint > item.id"));
+
+        ConcurrentWriter writer = ConcurrentWriter.deliverChunks(
+                office,
+                office.encodeChanges(List.of("+unit|kg", "~item|1|saw|5", "+stock|1|1", "+stock|2|9", "-item|2")),
+                List.of(List.of("INSERT INTO sale VALUES (1)")));
+
+        assertThat(writer.getAttemptCount()).isEqualTo(1);
+        assertThat(office.findMergeWarning()).isEmpty();
+        office.restartOffice();
+        assertThat(office.queryRows("SELECT name, size FROM stock s JOIN item i ON i.id = s.item_id"))
+                .containsExactly("saw|5");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED item|2", "RETAINED item|3", "HELD stock|2");
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(5);
+    }
+
+    @Test
+    void addedColumnThatDisplacesALocalOneNeedsSql() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        office.deliverChanges("+item|1");
+        office.executeSql("ALTER TABLE item ADD shelf", "UPDATE item SET shelf = 'A'");
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; shelf text"));
+
+        assertDeclined("the schema change", "+item|2|B");
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE shelf = 'B' OR shelf_local = 'A'"))
+                .containsExactly("1", "2");
     }
 
     @Test

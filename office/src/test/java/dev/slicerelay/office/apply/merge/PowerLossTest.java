@@ -2,6 +2,10 @@ package dev.slicerelay.office.apply.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.util.Objects.requireNonNull;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.jdbc.ConcurrentWriter;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
@@ -48,6 +52,9 @@ class PowerLossTest {
         UNCACHED_AND_SATURATED_BESIDE_LOCAL_WRITES,
         STAGED_BESIDE_LOCAL_WRITES,
         CONVERTED_BESIDE_LOCAL_WRITES,
+        /** Triggers copy the ids of products to a local table, in an overlay. Later deliveries also add tables. */
+        TRIGGERED_BESIDE_LOCAL_WRITES,
+        TRIGGERED_AND_LOCKED,
         LOCKED;
 
         boolean isUncached() {
@@ -56,6 +63,10 @@ class PowerLossTest {
 
         boolean hasLocalWrites() {
             return name().endsWith("BESIDE_LOCAL_WRITES");
+        }
+
+        boolean hasTriggers() {
+            return name().startsWith("TRIGGERED");
         }
     }
 
@@ -78,7 +89,7 @@ class PowerLossTest {
             Runnable localWrite = () -> {
                 if (mode.hasLocalWrites() && acknowledgedHorizon > 0 && !isConverting && random.nextInt(4) > 0) {
                     writeLocally(office);
-                } else if (mode == Mode.LOCKED) {
+                } else if (mode.name().endsWith("LOCKED")) {
                     ConcurrentWriter.tryExecuteSql(office, ConcurrentWriter.CONFLICTING_STATEMENTS);
                 }
             };
@@ -89,7 +100,10 @@ class PowerLossTest {
             if (mode == Mode.STAGED_BESIDE_LOCAL_WRITES) {
                 office.executeSql("CREATE TABLE _litestream_lock (id INTEGER)");
             }
-            for (int round = 0; round < (mode.isUncached() ? 12 : 30); round++) {
+            for (int round = 0; round < (mode.isUncached() || mode.hasTriggers() ? 12 : 30); round++) {
+                if (mode.hasTriggers()) {
+                    prepareTriggeredRound(office, round);
+                }
                 office.deliverChunks(office.encodeChanges(createChanges(mode)), localWrite);
                 assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on")))
                         .isEmpty();
@@ -110,6 +124,23 @@ class PowerLossTest {
         }
         for (Image image : images) {
             checkImage(image);
+        }
+    }
+
+    private static void prepareTriggeredRound(TestOffice office, int round) throws SQLException {
+        if (round == 1) {
+            office.executeSql(
+                    "BEGIN",
+                    "CREATE TABLE product_copy AS SELECT id, name FROM product",
+                    "CREATE TRIGGER added AFTER INSERT ON product BEGIN INSERT INTO product_copy VALUES (new.id, new.name); END",
+                    "CREATE TRIGGER removed AFTER DELETE ON product BEGIN DELETE FROM product_copy WHERE id = old.id; END",
+                    "COMMIT");
+        } else if (round % 5 == 4) {
+            Schema schema = requireNonNull(office.getDatabase().getSchema());
+            List<Table> tables = new ArrayList<>(schema.tables());
+            tables.addAll(TestSchemas.parseSchema("added" + round + "#" + (100 + round) + ": id bigint")
+                    .tables());
+            office.setSchema(new Schema(schema.catalogId(), tables, schema.foreignKeys()));
         }
     }
 
@@ -189,6 +220,12 @@ class PowerLossTest {
             if (horizon > 0) {
                 assertThat(office.queryRows("SELECT id, code, name FROM product ORDER BY id"))
                         .isEqualTo(rowsByHorizon.get(horizon));
+            }
+            if (!office.queryRows("PRAGMA table_info(product_copy)").isEmpty()) {
+                assertThat(office.queryRows("SELECT id FROM product_copy ORDER BY id"))
+                        .isEqualTo(office.queryRows("SELECT id FROM product ORDER BY id"));
+                assertThat(office.queryRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name GLOB 'added*'"))
+                        .hasSize(horizon / 5);
             }
             if (image.acknowledgedSaleCount() > 0) {
                 int saleCount = office.queryRows("SELECT 1 FROM sale").size();

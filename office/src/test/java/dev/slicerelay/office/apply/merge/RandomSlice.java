@@ -61,28 +61,63 @@ final class RandomSlice {
             Map.entry("text", List.of("", "7", "1.50", "Ünï😀", "abc", "ABC"))));
 
     private final RandomGenerator random;
-    private final Schema schema;
+    private final List<String> definitions = new ArrayList<>();
+    private final List<ForeignKey> keys = new ArrayList<>();
+    private final Map<String, String> initialValues = new TreeMap<>();
     /** For each table, the rows by their key. */
     private final List<Map<String, List<String>>> rows = new ArrayList<>();
 
+    private Schema schema;
     private int lastUniqueNumber;
 
     RandomSlice(RandomGenerator random) {
         this.random = random;
-        List<String> definitions = new ArrayList<>();
-        List<ForeignKey> keys = new ArrayList<>();
-        for (int table = 0; table < TABLE_COUNT; table++) {
-            definitions.add(defineTable(table));
-            for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
-                keys.add(addForeignKey(definitions, table, "key" + keys.size()));
-            }
-            rows.add(new TreeMap<>());
+        while (definitions.size() < TABLE_COUNT) {
+            addTable();
         }
-        schema = new Schema(1, parseTables(definitions), keys);
+        schema = new Schema(1, parseTables(), keys);
     }
 
-    private static List<Table> parseTables(List<String> definitions) {
-        return TestSchemas.parseSchema(definitions.toArray(String[]::new)).tables();
+    private void addTable() {
+        int table = definitions.size();
+        definitions.add(defineTable(table));
+        for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
+            keys.add(addForeignKey(table, "key" + keys.size()));
+        }
+        rows.add(new TreeMap<>());
+    }
+
+    /** Adds a table, or a column whose initial value all rows get. */
+    void extendSchema() {
+        if (random.nextBoolean()) {
+            addTable();
+        } else {
+            int table = random.nextInt(definitions.size());
+            String column = "v" + table + "_" + schema.getTable(table).columns().size();
+            String type = drawElement(List.of("integer", "text", "date", "numeric(10,2)"));
+            String value = random.nextBoolean() ? NULL : formatValue(type, random.nextInt(1, 40));
+            definitions.set(table, definitions.get(table) + "; " + column + " " + type);
+            rows.get(table).values().forEach(row -> row.add(value));
+            if (!value.equals(NULL)) {
+                initialValues.put(column, value);
+            }
+        }
+        schema = new Schema(1, parseTables(), keys);
+    }
+
+    private List<Table> parseTables() {
+        return TestSchemas.parseSchema(definitions.toArray(String[]::new)).tables().stream()
+                .map(table -> new Table(
+                        table.id(),
+                        table.namespace(),
+                        table.name(),
+                        table.columns().stream()
+                                .map(column -> column.withInitialValue(initialValues.get(column.name())))
+                                .toList(),
+                        table.keyColumns(),
+                        table.uniqueKeys(),
+                        table.indexes()))
+                .toList();
     }
 
     private String defineTable(int table) {
@@ -98,8 +133,8 @@ final class RandomSlice {
         return "t" + table + ": " + String.join("; ", columns);
     }
 
-    private ForeignKey addForeignKey(List<String> definitions, int child, String name) {
-        List<Table> tables = parseTables(definitions);
+    private ForeignKey addForeignKey(int child, String name) {
+        List<Table> tables = parseTables();
         int parentIndex = random.nextInt(child + 1);
         Table parent = tables.get(parentIndex);
         List<Integer> referenced = new ArrayList<>(
@@ -127,7 +162,7 @@ final class RandomSlice {
     List<String> changeRows(int maxChangeCount) {
         List<Map<String, List<String>>> before =
                 rows.stream().<Map<String, List<String>>>map(TreeMap::new).toList();
-        for (int table = 0; table < TABLE_COUNT; table++) {
+        for (int table = 0; table < rows.size(); table++) {
             int deletePercent = drawElement(List.of(0, 5, 60));
             for (int remaining = random.nextInt(maxChangeCount); remaining > 0; remaining--) {
                 List<String> row = generateRow(table, random.nextInt(400));
@@ -142,7 +177,7 @@ final class RandomSlice {
         }
         schema.foreignKeys().forEach(this::clearDanglingReferences);
         List<String> changes = new ArrayList<>();
-        for (int table = 0; table < TABLE_COUNT; table++) {
+        for (int table = 0; table < rows.size(); table++) {
             String name = schema.getTable(table).name();
             Map<String, List<String>> removed = before.get(table);
             rows.get(table).forEach((key, row) -> {
