@@ -1,16 +1,14 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import dev.slicerelay.office.apply.changelog.ChangeLog;
-import dev.slicerelay.office.apply.migration.AdditiveChange;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.changelog.ChangeLog;
 import dev.slicerelay.office.apply.merge.MergeOutcome;
 import dev.slicerelay.office.apply.merge.MergeRequest;
 import dev.slicerelay.office.apply.merge.PageMerger;
-import dev.slicerelay.office.apply.rows.PendingChanges;
+import dev.slicerelay.office.apply.migration.AdditiveChange;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +59,8 @@ final class DeliveryMerger {
             return Optional.empty();
         }
         ChangeLog changeLog = executor.getChangeLog();
-        OverlayWriter writer = new OverlayWriter(work, storedSchema, state, nextState, drift, changeLog, !hasRemovalLimits);
+        OverlayWriter writer =
+                new OverlayWriter(work, storedSchema, state, nextState, drift, changeLog, !hasRemovalLimits);
         MergeRequest request = new MergeRequest(
                 storedSchema,
                 changesSchema ? work.schema() : work.previous().schema(),

@@ -1,11 +1,10 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.Schema;
-import org.jspecify.annotations.Nullable;
-import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.changelog.ChangeLog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.merge.RemainderWriter;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.strategy.ApplyStrategy;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link WorkExecutor} in the overlay of one delivery's merge. The pending changes stay uncommitted until the merge has committed
@@ -106,8 +106,8 @@ final class OverlayWriter implements RemainderWriter {
         stateTables.writeState(nextState.apply(mergedRowCountDelta), previousState);
         Set<String> missingRows = mayRefuseRows ? Set.of() : listMissingRows(overlay);
         long commitCount = previousState.commitCount() + 1;
-        WorkExecutor executor =
-                new WorkExecutor(overlay, stateTables, overlayDrift, changeLog.takeOverCommit(overlay, storedSchema, commitCount));
+        WorkExecutor executor = new WorkExecutor(
+                overlay, stateTables, overlayDrift, changeLog.takeOverCommit(overlay, storedSchema, commitCount));
         WorkExecutor.Result result = executor.executeWork(
                         new TransactionWork(work.schema(), mergedState, remainder::applyChunks, work.to(), true),
                         new SqlAttempt(strategy, false),
@@ -153,7 +153,8 @@ final class OverlayWriter implements RemainderWriter {
 
     /** Follows the merge's commit. The caller takes ownership of the result's pending changes, and must commit them. */
     LocalState takeState() throws SQLException {
-        if (mergedState.pending() != state.pending() && mergedState.pending() != work.previous().pending()) {
+        if (mergedState.pending() != state.pending()
+                && mergedState.pending() != work.previous().pending()) {
             mergedState.pending().close();
         }
         if (needsAudit) {

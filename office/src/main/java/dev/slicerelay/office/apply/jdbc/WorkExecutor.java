@@ -253,7 +253,8 @@ final class WorkExecutor {
      * the pending changes of the result.
      */
     LocalState planMigration(TransactionWork delivery, @Nullable Schema storedSchema) throws SQLException {
-        TransactionWork work = new TransactionWork(delivery.schema(), delivery.previous(), _ -> {}, delivery.to(), true);
+        TransactionWork work =
+                new TransactionWork(delivery.schema(), delivery.previous(), _ -> {}, delivery.to(), true);
         recorder = ChangeRecorder.NONE;
         isPlanning = true;
         try {

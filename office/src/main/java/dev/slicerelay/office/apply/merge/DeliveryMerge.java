@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
@@ -302,12 +303,7 @@ final class DeliveryMerge {
         for (Column column : table.getColumns(table.keyColumns())) {
             columns.add(column.name());
         }
-        return new TableMerge(
-                layout,
-                unusedMerge.getRows(),
-                new LocalFields(layout, columns, null),
-                null,
-                space);
+        return new TableMerge(layout, unusedMerge.getRows(), new LocalFields(layout, columns, null), null, space);
     }
 
     /** Checks the foreign keys against {@code changes}, to which {@code editor} has been rebased. */

@@ -192,7 +192,15 @@ final class LayoutCatalog {
             }
         }
         return new TableLayout(
-                table, fields, readDefaultExpressions(table), rowidField, tree, trees, computedIndexes, getTriggerOperations(table.name()), reasons);
+                table,
+                fields,
+                readDefaultExpressions(table),
+                rowidField,
+                tree,
+                trees,
+                computedIndexes,
+                getTriggerOperations(table.name()),
+                reasons);
     }
 
     private Map<String, String> readDefaultExpressions(LocalTable table) throws SQLException {

@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
-import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.function.Supplier;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.changelog.LoggedChange;
@@ -10,6 +9,7 @@ import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.protocol.Message;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,12 +2,12 @@ package dev.slicerelay.office.apply.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -124,8 +124,7 @@ public final class PageMerger {
             MergeRequest request, Map<Integer, String> declinedTables, long catalogVersion, SortSpace space)
             throws IOException, SQLException {
         request.remainderWriter().discardChanges();
-        SchemaExtension extension =
-                request.migrate() == null ? null : planExtension(request, request.migrate());
+        SchemaExtension extension = request.migrate() == null ? null : planExtension(request, request.migrate());
         LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);
         LayoutCatalog catalog = extension == null
                 ? new LayoutCatalog(dialect.getSession(), cached != null ? cached : dialect.readCatalog())
@@ -133,7 +132,8 @@ public final class PageMerger {
         MergePlan plan = new MergePlan(dialect, request.schema(), catalog, request.chunks(), declinedTables);
         DeliveryMerge delivery =
                 new DeliveryMerge(dialect, new Remainder(request.schema(), catalog, plan, space), space);
-        try (ExceptionOverlap exceptions = new ExceptionOverlap(request.schema(), request.pending().get())) {
+        try (ExceptionOverlap exceptions =
+                new ExceptionOverlap(request.schema(), request.pending().get())) {
             delivery.prepareChunks(request.chunks(), exceptions);
         }
         delivery.addLoggedChanges(request.loggedChanges());
@@ -142,7 +142,9 @@ public final class PageMerger {
 
     private SchemaExtension planExtension(MergeRequest request, SqlAction migrate) throws SQLException {
         try {
-            dialect.getTransactions().beginTransaction(request.storedSchema() == null ? ForeignKeys.ENFORCED : ForeignKeys.SUSPENDED, false);
+            dialect.getTransactions()
+                    .beginTransaction(
+                            request.storedSchema() == null ? ForeignKeys.ENFORCED : ForeignKeys.SUSPENDED, false);
             return new SchemaExtension(dialect, request.storedSchema(), request.schema(), migrate);
         } finally {
             isRollbackFailed = true;

@@ -1,11 +1,14 @@
 package dev.slicerelay.office.apply.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
+import dev.slicerelay.office.apply.rows.KeyFilter;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -52,6 +55,8 @@ final class RemainderTransaction implements RemainderWriter.Work {
 
     /** The keys of the reverted rows in the current transaction, by table. */
     private final Map<Integer, Set<ByteBuffer>> revertedKeys = new HashMap<>();
+
+    private final Map<Integer, KeyFilter> keyFilters = new HashMap<>();
     /** The keys of the merged rows that the current transaction should have held, by table. */
     private final Map<Integer, List<ByteBuffer>> heldKeys = new HashMap<>();
 
@@ -251,6 +256,9 @@ final class RemainderTransaction implements RemainderWriter.Work {
         for (RevertedKeys keys : reverter.listKeys()) {
             if (!keys.isEmpty()) {
                 Set<ByteBuffer> delivered = keys.readKeys();
+                KeyFilter filter = new KeyFilter(keys.getTable().getTable());
+                delivered.forEach(key -> filter.addKey(key.array()));
+                keyFilters.put(keys.getTable().getTableIndex(), filter);
                 revertedKeys.put(keys.getTable().getTableIndex(), delivered);
                 unmatchedKeys.put(keys.getTable().getTableIndex(), new HashSet<>(delivered));
             }
@@ -303,7 +311,7 @@ final class RemainderTransaction implements RemainderWriter.Work {
         }
         RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
         List<byte[]> images = new ArrayList<>();
-        for (int index = 0; index < rows.getRowCount(); index++) {
+        for (int index : requireNonNull(keyFilters.get(chunk.table())).findCandidates(chunk.operation(), rows)) {
             Row row = rows.moveTo(index);
             ByteBuffer key = table.encodeKey(chunk.operation(), row);
             if (keys.contains(key)) {

@@ -4,11 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.merge.TableLayout.ComputedIndex;
-import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.office.apply.sqlite.PlainColumns;
-import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
 import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.KeyOrder;
@@ -16,7 +13,6 @@ import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,19 +24,20 @@ import org.jspecify.annotations.Nullable;
  * The index's own CREATE INDEX statement then yields the entries to remove and to add. Not thread-safe.
  */
 final class RowEvaluator {
-    private static final TableName CHECKED_TABLE = new TableName("temp", SqlText.OWN_PREFIX + "checked");
     private static final String REFUSED_TABLE = SqlText.OWN_PREFIX + "refused";
 
     private final TableLayout layout;
     private final SortSpace space;
-    private final boolean hasConstraints;
+    /** Conditions under which the table refuses a row. */
+    private final List<String> violations;
+
     private final ChangeSorter oldRows;
     private final ChangeSorter newRows;
     private final Map<TreeLayout, ChangeSorter> entries = new LinkedHashMap<>();
 
-    private RowEvaluator(TableLayout layout, boolean hasConstraints, SortSpace space) {
+    private RowEvaluator(TableLayout layout, List<String> violations, SortSpace space) {
         this.layout = layout;
-        this.hasConstraints = hasConstraints;
+        this.violations = violations;
         this.space = space;
         oldRows = new ChangeSorter(space, layout.tree().order());
         newRows = new ChangeSorter(space, layout.tree().order());
@@ -52,14 +49,12 @@ final class RowEvaluator {
     /** Returns null if the table has no expression to evaluate. */
     static @Nullable RowEvaluator createEvaluator(TableLayout layout, SortSpace space) {
         // The only CHECK of the office's own tables is that their one row has the id 1.
-        boolean hasConstraints = !layout.getName().name().startsWith(SqlText.OWN_PREFIX)
-                && (SqliteTableDefinition.findFirstKeyword(layout.local().definition(), List.of("CHECK", "STRICT"))
-                                != null
-                        // Its NOT NULL, or an error of its expression, can refuse a row.
-                        || layout.local().columns().stream().anyMatch(LocalColumn::generated));
-        return hasConstraints || !layout.computedIndexes().isEmpty()
-                ? new RowEvaluator(layout, hasConstraints, space)
-                : null;
+        List<String> violations = layout.getName().name().startsWith(SqlText.OWN_PREFIX)
+                ? List.of()
+                : new PlainColumns(layout.local()).listViolations();
+        return violations.isEmpty() && layout.computedIndexes().isEmpty()
+                ? null
+                : new RowEvaluator(layout, violations, space);
     }
 
     /** {@code row} has all fields. Those of generated columns may have any value. */
@@ -107,7 +102,7 @@ final class RowEvaluator {
                 }
             } catch (SQLException e) {
                 throw new MergeDeclinedException(
-                        layout.getName(), "has an expression or type that fails for a row: " + e.getMessage());
+                        layout.getName(), "has an expression that fails for a row: " + e.getMessage());
             }
         }
         return entries;
@@ -145,31 +140,16 @@ final class RowEvaluator {
         newRows.discardChanges();
     }
 
-    /** Inserts the rows into a table with the real definition. A list of columns keeps SQLite from copying them unchecked. */
     private void findRefusedRows(ScratchDatabase scratch, DatabaseEditor.RecordConsumer refusedKeys)
             throws IOException, SQLException {
-        if (!hasConstraints) {
-            return;
-        }
-        SqlSession session = scratch.getSession();
-        String table = layout.getName().toSql();
-        String columns = String.join(", ", layout.listInsertedColumns());
-        session.executeSql(new SqliteTableDefinition(layout.local().definition()).formatStatement(CHECKED_TABLE));
-        long acceptedCount = session.executeUpdate("INSERT OR IGNORE INTO " + CHECKED_TABLE.toSql() + " (" + columns
-                + ") SELECT " + columns + " FROM " + table);
-        if (acceptedCount == session.queryLong("SELECT count(*) FROM " + table)) {
+        if (violations.isEmpty()) {
             return;
         }
         List<String> key = layout.listTreeKeyColumns();
-        List<String> conditions = new ArrayList<>();
-        for (int position = 0; position < key.size(); position++) {
-            conditions.add("c." + key.get(position) + " = t." + key.get(position) + " COLLATE "
-                    + layout.tree().collations().get(position));
-        }
-        session.executeSql("CREATE TABLE " + REFUSED_TABLE + " AS SELECT "
-                + SqlText.joinRange(key.size(), ", ", position -> "+t." + key.get(position) + " AS f" + position)
-                + " FROM " + table + " t WHERE NOT EXISTS (SELECT 1 FROM " + CHECKED_TABLE.toSql() + " c WHERE "
-                + String.join(" AND ", conditions) + ")");
+        scratch.getSession()
+                .executeSql("CREATE TABLE " + REFUSED_TABLE + " AS SELECT "
+                        + SqlText.joinRange(key.size(), ", ", position -> "+" + key.get(position) + " AS f" + position)
+                        + " FROM " + layout.getName().toSql() + " WHERE " + String.join(" OR ", violations));
         scratch.scanRecords(REFUSED_TABLE, KeyOrder.ROWID, refusedKeys);
     }
 

@@ -1,8 +1,8 @@
 package dev.slicerelay.office.apply.merge;
 
-import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.rows.LocalValues;

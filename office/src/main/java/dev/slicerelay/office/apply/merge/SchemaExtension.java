@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -44,7 +43,8 @@ final class SchemaExtension {
         session = dialect.getSession();
         List<SchemaRow> before = SchemaRow.readRows(session);
         List<Table> newTables = schema.tables().stream()
-                .filter(table -> previous == null || previous.tables().stream().noneMatch(old -> old.id() == table.id()))
+                .filter(table ->
+                        previous == null || previous.tables().stream().noneMatch(old -> old.id() == table.id()))
                 .toList();
         for (Table table : newTables) {
             if (session.hasRows("SELECT 1 FROM pragma_table_info(?)", table.getDisplayName())) {
@@ -63,8 +63,10 @@ final class SchemaExtension {
         removedRows = before.stream().filter(row -> !after.contains(row)).toList();
         catalog = new LayoutCatalog(session, dialect.readCatalog());
         for (Table table : schema.tables()) {
-            for (TreeLayout tree : catalog.getLayout(dialect.getTableName(table)).listAllTrees()) {
-                if (newTables.contains(table) && before.stream().noneMatch(row -> row.name().equals(tree.name()))) {
+            for (TreeLayout tree :
+                    catalog.getLayout(dialect.getTableName(table)).listAllTrees()) {
+                if (newTables.contains(table)
+                        && before.stream().noneMatch(row -> row.name().equals(tree.name()))) {
                     createdTrees.put(tree.name(), tree);
                 }
             }
@@ -93,7 +95,8 @@ final class SchemaExtension {
         session.executeSql("CREATE TEMP TABLE _slicerelay_previous_column AS " + selectColumns);
         for (int index = 0; index < tables.size(); index++) {
             for (Operation operation : Operation.values()) {
-                session.executeSql("CREATE TEMP TRIGGER " + WRITTEN_TABLES + "_" + operation + index + " AFTER " + operation
+                session.executeSql("CREATE TEMP TRIGGER " + WRITTEN_TABLES + "_" + operation + index + " AFTER "
+                        + operation
                         + " ON main." + SqlText.quoteName(tables.get(index)) + " BEGIN INSERT INTO " + WRITTEN_TABLES
                         + " SELECT " + index + " WHERE NOT EXISTS (SELECT 1 FROM " + WRITTEN_TABLES + "); END");
             }
@@ -132,7 +135,8 @@ final class SchemaExtension {
                         && !createdTrees.containsKey(row.name())
                         && !(writtenRows.stream().anyMatch(row::isSameTable)
                                 && removedRows.stream().anyMatch(row::isSameTable))) {
-                    throw new MergeDeclinedException("the schema change creates or drops the " + row.type() + " " + row.name());
+                    throw new MergeDeclinedException(
+                            "the schema change creates or drops the " + row.type() + " " + row.name());
                 }
             }
         }

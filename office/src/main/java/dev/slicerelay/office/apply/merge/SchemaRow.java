@@ -44,7 +44,12 @@ record SchemaRow(
     }
 
     /** Deletes {@code removedRows}, and then inserts or replaces {@code rows}, each with the result of {@code rootPages}. */
-    static void writeRows(List<SchemaRow> removedRows, List<SchemaRow> rows, ToIntFunction<SchemaRow> rootPages, DatabaseEditor editor, SortSpace space)
+    static void writeRows(
+            List<SchemaRow> removedRows,
+            List<SchemaRow> rows,
+            ToIntFunction<SchemaRow> rootPages,
+            DatabaseEditor editor,
+            SortSpace space)
             throws IOException {
         ChangeSorter changes = new ChangeSorter(space, KeyOrder.ROWID);
         for (SchemaRow row : removedRows) {

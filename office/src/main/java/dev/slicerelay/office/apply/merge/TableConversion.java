@@ -173,6 +173,10 @@ final class TableConversion implements PageEdit<Long> {
 
     private void writeSchemaRows(DatabaseEditor editor) throws IOException {
         SchemaRow.writeRows(
-                List.of(), schemaRows, row -> newCatalog.getRootPage(requireNonNull(newTrees.get(row.name()))), editor, space);
+                List.of(),
+                schemaRows,
+                row -> newCatalog.getRootPage(requireNonNull(newTrees.get(row.name()))),
+                editor,
+                space);
     }
 }

@@ -49,7 +49,8 @@ record TableLayout(
 
     /** Returns this layout for changes that SQLite has already made once, with their triggers. */
     TableLayout withoutDeclineReasons() {
-        return new TableLayout(local, fields, defaultExpressions, rowidField, tree, indexes, computedIndexes, Set.of(), Map.of());
+        return new TableLayout(
+                local, fields, defaultExpressions, rowidField, tree, indexes, computedIndexes, Set.of(), Map.of());
     }
 
     @Nullable

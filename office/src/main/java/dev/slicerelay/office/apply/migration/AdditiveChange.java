@@ -41,7 +41,8 @@ public final class AdditiveChange {
     private static Set<List<Object>> describeTable(Schema schema, int index) {
         Table table = schema.getTable(index);
         Set<List<Object>> parts = new HashSet<>();
-        parts.add(List.of("table", table.id(), table.getDisplayName(), SqlText.getColumnNames(table, table.keyColumns())));
+        parts.add(List.of(
+                "table", table.id(), table.getDisplayName(), SqlText.getColumnNames(table, table.keyColumns())));
         table.uniqueKeys().forEach(key -> parts.add(List.of("unique", SqlText.getColumnNames(table, key))));
         table.indexes().forEach(key -> parts.add(List.of("index", SqlText.getColumnNames(table, key))));
         for (ForeignKey key : schema.foreignKeys()) {

@@ -12,7 +12,9 @@ import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Finds, without writing, the delivered rows that only a {@link ChangeApplier} can apply because they involve an exception. */
@@ -20,6 +22,7 @@ public final class ExceptionOverlap implements AutoCloseable {
     private final Schema schema;
     private final PendingChanges pending;
     private final List<Reference> references;
+    private final Map<Integer, KeyFilter> keyFilters = new HashMap<>();
 
     public ExceptionOverlap(Schema schema, PendingChanges pending) {
         this.schema = schema;
@@ -49,7 +52,8 @@ public final class ExceptionOverlap implements AutoCloseable {
             }
         }
         Table table = schema.getTable(chunk.table());
-        for (int index = 0; checksLabels && index < rows.getRowCount(); index++) {
+        for (int index :
+                checksLabels ? getKeyFilter(chunk.table()).findCandidates(chunk.operation(), rows) : new int[0]) {
             Row row = rows.moveTo(index);
             byte[] key = isDelete ? RowWriter.encodeRow(row) : RowWriter.encodeKey(table, row);
             if (pending.involvesRow(Labels.formatLabel(table, key))) {
@@ -57,6 +61,20 @@ public final class ExceptionOverlap implements AutoCloseable {
             }
         }
         return found;
+    }
+
+    /** Formatting the label of each row would cost as much as its merge. */
+    private KeyFilter getKeyFilter(int tableIndex) throws SQLException {
+        KeyFilter filter = keyFilters.get(tableIndex);
+        if (filter == null) {
+            Table table = schema.getTable(tableIndex);
+            KeyFilter keys = new KeyFilter(table);
+            String prefix = table.getDisplayName() + "(";
+            pending.scanLabels(prefix, label -> keys.addKeyText(label.substring(prefix.length())));
+            keyFilters.put(tableIndex, keys);
+            return keys;
+        }
+        return filter;
     }
 
     /** Returns false if {@link #findHeldRows} finds none in any chunk. */

@@ -134,6 +134,19 @@ public final class PendingChanges implements AutoCloseable {
                 && getSession().hasRows("SELECT 1 FROM change WHERE label = ?1 OR blocker = ?1", label);
     }
 
+    /** Visits the labels that start with {@code prefix}, of the rows that have a change or block one. */
+    void scanLabels(String prefix, Consumer<String> consumer) throws SQLException {
+        String sql = "SELECT label FROM change WHERE label BETWEEN ?1 AND ?2"
+                + " UNION ALL SELECT DISTINCT blocker FROM change WHERE blocker BETWEEN ?1 AND ?2";
+        try (ResultSet result = getSession()
+                .bindParameters(sql, prefix, prefix + Character.toString(Character.MAX_CODE_POINT))
+                .executeQuery()) {
+            while (result.next()) {
+                consumer.accept(result.getString(1));
+            }
+        }
+    }
+
     /** Returns false if no insert or update has the referenced {@code value}. */
     boolean mayProvideValue(byte[] value) {
         return filter.mayContainReferencedValue(value);

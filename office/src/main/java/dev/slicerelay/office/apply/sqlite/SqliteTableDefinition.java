@@ -79,7 +79,7 @@ public final class SqliteTableDefinition {
         }
     }
 
-    public String formatStatement(TableName name) {
+    String formatStatement(TableName name) {
         StringJoiner options = new StringJoiner(",");
         if (withoutRowid) {
             options.add(" WITHOUT ROWID");
@@ -289,10 +289,35 @@ public final class SqliteTableDefinition {
             } else {
                 tokens.addAll(splitTokens(" CONSTRAINT " + TYPE_CHECK + " CHECK (typeof("
                         + SqlText.quoteName(unquoteName(tokens.getFirst())) + ") IN ('"
-                        + (type.equals("int") ? "integer" : type) + "', 'null'))"));
+                        + getStorageClass(type) + "', 'null'))"));
             }
         }
         strict = false;
+    }
+
+    /** Returns the result of {@code typeof} for a value of a STRICT table's {@code type} other than ANY. */
+    static String getStorageClass(String type) {
+        return type.equalsIgnoreCase("int") ? "integer" : type.toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the expression of each CHECK constraint, in its parentheses. */
+    List<String> listCheckExpressions() {
+        List<String> expressions = new ArrayList<>();
+        for (List<String> tokens : elements) {
+            int start = -1;
+            int depth = 0;
+            for (int index = 0; index < tokens.size(); index++) {
+                String keyword = toKeyword(tokens.get(index));
+                depth += keyword.equals("(") ? 1 : keyword.equals(")") ? -1 : 0;
+                if (keyword.equals("CHECK")) {
+                    start = index + 1;
+                } else if (start >= 0 && depth == 0) {
+                    expressions.add(String.join("", tokens.subList(start, index + 1)));
+                    start = -1;
+                }
+            }
+        }
+        return expressions;
     }
 
     /** Returns whether the column was restricted to one storage class. It keeps its affinity. */

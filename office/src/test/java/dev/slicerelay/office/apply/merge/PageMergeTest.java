@@ -88,19 +88,23 @@ class PageMergeTest {
         office.executeSql("CREATE TABLE sale (item_id INTEGER REFERENCES item)", "INSERT INTO sale VALUES (2), (3)");
         office.deliverChanges("-item|3");
         office.setSchema(TestSchemas.parseSchema(
-                "unit#3: id text", "item#1: id bigint; name text; size integer", "stock#2: id bigint; item_id bigint > item.id"));
+                "unit#3: id text",
+                "item#1: id bigint; name text; size integer",
+                "stock#2: id bigint; item_id bigint > item.id"));
 
         ConcurrentWriter writer = ConcurrentWriter.deliverChunks(
                 office,
                 office.encodeChanges(List.of("+unit|kg", "~item|1|saw|5", "+stock|1|1", "+stock|2|9", "-item|2")),
                 List.of(List.of("INSERT INTO sale VALUES (1)")));
 
-        assertThat(writer.getAttemptCount()).isEqualTo(1);
+        // SQL would have held the write lock.
+        assertThat(writer.listExecutedStatements()).hasSize(1);
         assertThat(office.findMergeWarning()).isEmpty();
         office.restartOffice();
         assertThat(office.queryRows("SELECT name, size FROM stock s JOIN item i ON i.id = s.item_id"))
                 .containsExactly("saw|5");
-        assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED item|2", "RETAINED item|3", "HELD stock|2");
+        assertThat(office.listExceptions())
+                .containsExactlyInAnyOrder("RETAINED item|2", "RETAINED item|3", "HELD stock|2");
         assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(5);
     }
 
@@ -285,12 +289,12 @@ class PageMergeTest {
     }
 
     @Test
-    void strictTableIsMergedUnlessAValueHasAnotherType() throws SQLException {
+    void strictTableParksAValueOfAnotherType() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("item: id bigint; amount numeric(10,2)"));
         office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY, amount INTEGER) STRICT");
 
         assertMerged("+item|1|2.00");
-        assertDeclined("cannot store REAL", "+item|2|2.50");
+        assertMerged("+item|2|2.50");
 
         assertThat(office.listExceptions()).containsExactly("PARKED item|2");
     }

@@ -1,15 +1,15 @@
 package dev.slicerelay.office.apply.merge;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.util.Objects.requireNonNull;
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.office.apply.jdbc.TestSchemas;
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.jdbc.ConcurrentWriter;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
+import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.testkit.PowerLossDisk;
 import java.io.IOException;
