@@ -36,5 +36,7 @@ copies of its row in `office_state`.
 The start waited for the saved control log. `Files.write` with the option `SYNC` writes 8 KiB at a time, so each of three copies of 88 MB was
 synced 10,000 times. It is now synced once.
 
-Since that run, reports are parsed in parallel, and `moves` reads only its own offices. `status` and `wait` still read every session. Going further
+With 20,000 offices and the final code, `status` and `wait` each took 2.2 to 2.4 s, and `/api/fleet` 0.06 s for 128 KB.
+
+Since the larger run, reports are parsed in parallel, and `moves` reads only its own offices. `status` and `wait` still read every session. Going further
 needs the states and totals to be computed in SQL, from columns instead of JSON.

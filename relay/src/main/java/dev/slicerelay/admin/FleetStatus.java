@@ -121,11 +121,7 @@ public record FleetStatus(
                 .map(row -> OfficeStatus.of(row, status, policy.getPause(row.id()), refusals, rejectedCounts))
                 .sorted(OfficeStatus.WORST_FIRST)
                 .toList();
-        long deferredResumeCount = officeRows.stream()
-                .filter(row -> row.hasToken()
-                        && effectivePolicy.getPause(row.id()).paused()
-                        && !policy.getPause(row.id()).paused())
-                .count();
+        long deferredResumeCount = countDeferredResumes(officeRows, policy, effectivePolicy);
         return new FleetStatus(
                 FleetSummary.of(relays, offices),
                 describeCapture(status),
@@ -135,6 +131,15 @@ public record FleetStatus(
                 relays,
                 edges,
                 offices);
+    }
+
+    private static long countDeferredResumes(
+            List<PublishedState.OfficeRow> officeRows, DeliveryPolicy policy, DeliveryPolicy effectivePolicy) {
+        return officeRows.stream()
+                .filter(row -> row.hasToken()
+                        && effectivePolicy.getPause(row.id()).paused()
+                        && !policy.getPause(row.id()).paused())
+                .count();
     }
 
     private static Capture describeCapture(SourceStatus status) {
