@@ -8,7 +8,6 @@ import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -156,9 +155,8 @@ final class ChangeSetBuilder {
         ChangeBlockWriter writer = writers.computeIfAbsent(worker, this::createWriter);
         for (int first = start; first < end; first += ChangeSet.BLOCK_SIZE) {
             int limit = Math.min(end, first + ChangeSet.BLOCK_SIZE);
-            prefetchRows(order, first, limit, worker.prefetcher());
-            for (int entry = first; entry < limit; entry++) {
-                addEntry(order.get(entry), writer);
+            for (int entry = first; entry < limit; ) {
+                entry = addEntries(order, entry, limit, writer, worker.prefetcher());
             }
             writer.finishBlock();
         }
@@ -174,30 +172,33 @@ final class ChangeSetBuilder {
         return writer;
     }
 
-    /** Loads the addresses and set ids of a block whose rows are in one table and far apart. */
-    private void prefetchRows(SpillArray order, int start, int end, Prefetcher prefetcher) {
-        long first = order.get(start);
-        long last = order.get(end - 1);
-        TableGraph table = tables.get((int) (first >>> 32));
-        if (first >>> 32 == last >>> 32
-                && table.changes.getRow((int) last) - table.changes.getRow((int) first) > MAX_DENSE_ROW_SPAN) {
-            int[] rows = new int[end - start];
-            Arrays.setAll(rows, index -> table.changes.getRow((int) order.get(start + index)));
-            table.index.prefetchAddresses(prefetcher.startAt(rows, 0, rows.length));
-            prefetcher.startAt(rows, 0, rows.length).followValues(table.rows.sliceSets);
+    /** Adds the entries from {@code start} on that are in its table and below {@code limit}, and returns the next one. */
+    private int addEntries(SpillArray order, int start, int limit, ChangeBlockWriter writer, Prefetcher prefetcher) {
+        int tableIndex = (int) (order.get(start) >>> 32);
+        TableGraph table = tables.get(tableIndex);
+        int[] indexes = new int[limit - start];
+        int[] rows = new int[limit - start];
+        int count = 0;
+        for (; start + count < limit && order.get(start + count) >>> 32 == tableIndex; count++) {
+            indexes[count] = (int) order.get(start + count);
+            rows[count] = table.changes.getRow(indexes[count]);
         }
-    }
-
-    private void addEntry(long tableAndIndex, ChangeBlockWriter writer) {
-        TableGraph table = tables.get((int) (tableAndIndex >>> 32));
-        int index = (int) tableAndIndex;
-        int row = table.changes.getRow(index);
-        long address = table.index.getAddress(row);
-        writer.addEntry(
-                ChangeSet.packRow(table.getId(), row),
-                index < table.changes.getWrittenRowCount() ? table.changes.getOldAddress(index) : address,
-                address,
-                table.changes.getOldSet(index),
-                table.rows.getSet(row));
+        if (rows[count - 1] - rows[0] > MAX_DENSE_ROW_SPAN) {
+            table.index.prefetchAddresses(prefetcher.startAt(rows, 0, count));
+        }
+        long[] addresses = new long[count];
+        int[] sets = new int[count];
+        table.index.copyAddresses(rows, count, addresses);
+        prefetcher.startAt(rows, 0, count).followValues(table.rows.sliceSets).copyIds(sets);
+        for (int offset = 0; offset < count; offset++) {
+            int index = indexes[offset];
+            writer.addEntry(
+                    ChangeSet.packRow(table.getId(), rows[offset]),
+                    index < table.changes.getWrittenRowCount() ? table.changes.getOldAddress(index) : addresses[offset],
+                    addresses[offset],
+                    table.changes.getOldSet(index),
+                    sets[offset]);
+        }
+        return start + count;
     }
 }

@@ -135,6 +135,10 @@ final class Edge extends GraphNode {
         return value == NOT_FOUND ? NOT_FOUND : domain.getOwner(value);
     }
 
+    boolean hasChildren(int value) {
+        return value != NOT_FOUND && children.getFirstChild(value) != NOT_FOUND;
+    }
+
     /** Visits the children of {@code value}, which may be {@link Slices#NOT_FOUND}. */
     void visitChildren(int value, IntConsumer consumer) {
         if (value != NOT_FOUND) {

@@ -40,6 +40,9 @@ sealed interface Flow {
 
         /** Returns the number of references to a row of the parent layer, along all flows that share multisets with this one. */
         int countChildren(int parent);
+
+        /** Returns whether a row of the source is linked to any row of the target. */
+        boolean hasTargets(int row);
     }
 
     /** A flow whose target rows read the sets of the source rows. */
@@ -97,6 +100,11 @@ sealed interface Flow {
             return count[0];
         }
 
+        @Override
+        public boolean hasTargets(int row) {
+            return edge.hasChildren(edge.domain.getValue(row));
+        }
+
         int findParent(int row) {
             return mask.getSet(row) == EMPTY ? NOT_FOUND : edge.getParent(row);
         }
@@ -116,7 +124,12 @@ sealed interface Flow {
 
         @Override
         public void prefetchInputs(Prefetcher rows) {
-            source.prefetchSets(edge.domain.followOwners(edge.followValues(rows)));
+            source.getSets().prefetchSets(followParentSets(rows));
+        }
+
+        /** Continues a chain of rows of the target to the set ids of their parents. */
+        Prefetcher followParentSets(Prefetcher rows) {
+            return source.followSets(edge.domain.followOwners(edge.followValues(rows)));
         }
 
         @Override
@@ -144,6 +157,11 @@ sealed interface Flow {
             return value == NOT_FOUND
                     ? 0
                     : getMultisets(target.getWriter()).countSets(handles().getInt(value));
+        }
+
+        @Override
+        public boolean hasTargets(int row) {
+            return edge.getValue(row) != NOT_FOUND;
         }
 
         PagedArray handles() {
@@ -213,7 +231,7 @@ sealed interface Flow {
             boolean mayChange = parent != NOT_FOUND
                     && (target.cycles.isMarked(parent) && isInternal()
                             ? Math.max(oldSet, newSet) > EMPTY
-                            : updater.mayChangeUnion(handles().getInt(value), oldSet, newSet));
+                            : updater.mayChangeUnion());
             return mayChange ? parent : NOT_FOUND;
         }
 

@@ -6,6 +6,7 @@ import dev.slicerelay.store.sets.Worker;
 import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
@@ -15,8 +16,9 @@ import java.util.stream.IntStream;
  * partitioned by parent. The writer alone records the changes, for which it reads nothing but this group's arrays.
  */
 final class GroupEvaluator {
-    static final int MAX_ROW_COUNT = 1 << 17;
-    private static final int PARTITIONS_PER_THREAD = 4;
+    static final int MAX_ROW_COUNT = 1 << 19;
+    private static final int PARTITIONS_PER_THREAD = 8;
+    private static final int MAX_BUCKET_COUNT = 1 << 12;
 
     private final Layer layer;
     private final WorkerPool workers;
@@ -88,6 +90,7 @@ final class GroupEvaluator {
         });
         // One row of the group may read the set of another.
         if (isCyclic) {
+            deferLosses();
             workers.processRanges(
                     rowCount, 4 * Prefetcher.GROUP_SIZE, (_, start, end) -> layer.storeSets(group, start, end));
         }
@@ -106,6 +109,31 @@ final class GroupEvaluator {
         rowCount = changedCount;
     }
 
+    /**
+     * If some rows pass gains on within the stage, the rows that would pass losses on wait. When an office moves from the end of a chain to a
+     * new end, its loss would otherwise run down the whole chain, one row ahead of its return.
+     */
+    private void deferLosses() {
+        boolean[] losesOffices = new boolean[rowCount];
+        AtomicBoolean hasGains = new AtomicBoolean();
+        workers.processRanges(rowCount, 4 * Prefetcher.GROUP_SIZE, (worker, start, end) -> {
+            for (int index = start; index < end; index++) {
+                if (oldSets[index] != newSets[index] && layer.hasInternalTargets(rows[index])) {
+                    losesOffices[index] = worker.union().hasLostMembers(oldSets[index], newSets[index]);
+                    if (!losesOffices[index] && !hasGains.get()) {
+                        hasGains.set(true);
+                    }
+                }
+            }
+        });
+        for (int index = 0; hasGains.get() && index < rowCount; index++) {
+            if (losesOffices[index]) {
+                layer.deferRow(rows[index], newSets[index]);
+                newSets[index] = oldSets[index];
+            }
+        }
+    }
+
     private void invalidateTargets(Flow.Direct flow, Worker worker, int start, int end) {
         RowInvalidator invalidator = new RowInvalidator(flow.target(), worker);
         for (int index = start; index < end; index++) {
@@ -121,9 +149,17 @@ final class GroupEvaluator {
 
     private void updateParents(Flow.ToParent flow, boolean invalidatesParents) {
         int[] values = new int[rowCount];
-        workers.processRanges(rowCount, 32 * Prefetcher.GROUP_SIZE, (_, start, end) -> {
-            for (int index = start; index < end; index++) {
-                values[index] = flow.findCountedValue(rows[index]);
+        workers.processRanges(rowCount, 32 * Prefetcher.GROUP_SIZE, (worker, start, end) -> {
+            int[] groupValues = new int[Math.min(end - start, Prefetcher.GROUP_SIZE)];
+            for (int first = start; first < end; first += Prefetcher.GROUP_SIZE) {
+                int limit = Math.min(end, first + Prefetcher.GROUP_SIZE);
+                flow.edge()
+                        .followValues(worker.prefetcher().startAt(rows, first, limit))
+                        .copyIds(groupValues);
+                for (int index = first; index < limit; index++) {
+                    values[index] =
+                            flow.childSets().coversRow(rows[index]) ? groupValues[index - first] : Slices.NOT_FOUND;
+                }
             }
         });
         long[] links = new long[rowCount];
@@ -133,31 +169,34 @@ final class GroupEvaluator {
         workers.processPartitions(bounds, update::updateMultisets);
     }
 
-    /** Distributes a {@link ParentUpdate#createLink link} for each row with a value, and returns the partitions' bounds. */
+    /**
+     * Lists a {@link ParentUpdate#createLink link} for each row with a value, and returns the bounds of partitions with distinct values. The
+     * links ascend by their values' high bits, because the multisets of nearby values share memory pages.
+     */
     private int[] partitionByValue(int[] values, long[] links) {
+        int maxValue = Arrays.stream(values).max().orElse(0);
         int threadCount = workers.getThreadCountForSets(rowCount);
-        int partitionCount = threadCount == 1 ? 1 : PARTITIONS_PER_THREAD * threadCount;
-        int[] bounds = new int[partitionCount + 1];
+        int maxBucketCount = threadCount == 1 ? 1 : Math.min(MAX_BUCKET_COUNT, rowCount);
+        int shift = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, maxValue) / maxBucketCount);
+        int[] offsets = new int[maxBucketCount + 1];
         for (int value : values) {
             if (value != Slices.NOT_FOUND) {
-                bounds[getPartition(value, partitionCount) + 1]++;
+                offsets[(value >> shift) + 1]++;
             }
         }
-        for (int partition = 0; partition < partitionCount; partition++) {
-            bounds[partition + 1] += bounds[partition];
+        IntArrayList bounds = IntArrayList.of(0);
+        for (int bucket = 1; bucket <= maxBucketCount; bucket++) {
+            offsets[bucket] += offsets[bucket - 1];
+            if (offsets[bucket] - bounds.topInt() >= rowCount / (PARTITIONS_PER_THREAD * threadCount) + 1
+                    || bucket == maxBucketCount) {
+                bounds.add(offsets[bucket]);
+            }
         }
-        int[] offsets = bounds.clone();
         for (int index = 0; index < rowCount; index++) {
             if (values[index] != Slices.NOT_FOUND) {
-                links[offsets[getPartition(values[index], partitionCount)]++] =
-                        ParentUpdate.createLink(values[index], index);
+                links[offsets[values[index] >> shift]++] = ParentUpdate.createLink(values[index], index);
             }
         }
-        return bounds;
-    }
-
-    /** Runs of 16 values, which share a cache line of handles, have one partition. */
-    private static int getPartition(int value, int partitionCount) {
-        return (int) ((Integer.toUnsignedLong((value >> 4) * 0x9E3779B1) * partitionCount) >>> 32);
+        return bounds.toIntArray();
     }
 }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One office set for each row of a table: either the offices that select the row, or those that have it in their slice.
@@ -55,6 +56,9 @@ final class Layer extends GraphNode implements AutoCloseable {
 
     /** The rows of the present round of evaluation, and otherwise empty. */
     private RowSet evaluatedRows = new RowSet();
+
+    /** The unmarked rows to evaluate once no row of the stage is invalid. */
+    private final RowSet deferredRows = new RowSet();
 
     /** Creates a layer without inputs, and adds it to {@code table} and {@code stage}. */
     Layer(Region region, TableGraph table, Stage stage, StoreResources resources) {
@@ -193,6 +197,30 @@ final class Layer extends GraphNode implements AutoCloseable {
         }
     }
 
+    /** Returns whether the row may contribute to another one in this stage. */
+    boolean hasInternalTargets(int row) {
+        for (int index = 0; index < internalOutputs.size(); index++) {
+            if (((Flow.Linked) internalOutputs.get(index)).hasTargets(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Postpones the row's evaluation, and frees {@code discardedSet} if that was created for it. */
+    void deferRow(int row, int discardedSet) {
+        deferredRows.add(row);
+        sets.retainSet(discardedSet);
+        sets.releaseSet(discardedSet);
+    }
+
+    /** Invalidates the deferred rows, and returns whether there were any. */
+    boolean resumeDeferredRows() {
+        boolean hasRows = !deferredRows.isUnused();
+        deferredRows.drain(invalidRows::add);
+        return hasRows;
+    }
+
     void cancelEvaluation(int row) {
         invalidRows.remove(row);
     }
@@ -237,6 +265,11 @@ final class Layer extends GraphNode implements AutoCloseable {
     /** Fills in the old and new sets of the unmarked rows of {@code group} in [start, end). */
     void computeSets(SetChanges group, int start, int end, Worker worker) {
         int[] rows = group.rows();
+        Flow.ToChildren onlyInput = findOnlyInput();
+        if (onlyInput != null) {
+            computeInheritedSets(onlyInput, group, start, end, worker);
+            return;
+        }
         // The processor prefetches consecutive rows by itself, unless each has a set of its own.
         if (rows[end - 1] - rows[start] != end - 1 - start || !childSets.isEmpty()) {
             prefetchSets(worker.prefetcher().startAt(rows, start, end));
@@ -258,6 +291,35 @@ final class Layer extends GraphNode implements AutoCloseable {
             group.newSets()[index] = worker.union()
                     .finishAcyclicUnion(
                             oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
+        }
+    }
+
+    /** Returns the layer's only rule if that is a {@code child_of} without a predicate, so that each row has the set of its parent. */
+    private Flow.@Nullable ToChildren findOnlyInput() {
+        return seeds.isEmpty()
+                        && intersections.isEmpty()
+                        && inputs.size() == 1
+                        && inputs.getFirst() instanceof Flow.ToChildren flow
+                        && flow.mask().isConstant
+                ? flow
+                : null;
+    }
+
+    /** An absent row has no parent. */
+    private void computeInheritedSets(Flow.ToChildren flow, SetChanges group, int start, int end, Worker worker) {
+        int[] oldSets = new int[end - start];
+        int[] parentSets = new int[end - start];
+        followSets(worker.prefetcher().startAt(group.rows(), start, end)).copyIds(oldSets);
+        flow.followParentSets(worker.prefetcher().startAt(group.rows(), start, end))
+                .copyIds(parentSets);
+        int newSet = OfficeSets.EMPTY;
+        for (int offset = 0; offset < oldSets.length; offset++) {
+            if (offset == 0 || oldSets[offset] != oldSets[offset - 1] || parentSets[offset] != parentSets[offset - 1]) {
+                worker.union().addSet(parentSets[offset]);
+                newSet = worker.union().finishAcyclicUnion(oldSets[offset]);
+            }
+            group.oldSets()[start + offset] = oldSets[offset];
+            group.newSets()[start + offset] = newSet;
         }
     }
 
@@ -302,11 +364,8 @@ final class Layer extends GraphNode implements AutoCloseable {
         int alignedRow = fromRow & -LOADED_ROWS_PER_TASK;
         resources.getWorkers().processRanges(toRow - alignedRow, LOADED_ROWS_PER_TASK, (worker, first, end) -> {
             int firstRow = Math.max(fromRow, alignedRow + first);
-            if (seeds.isEmpty()
-                    && intersections.isEmpty()
-                    && inputs.size() == 1
-                    && inputs.getFirst() instanceof Flow.ToChildren flow
-                    && flow.mask().isConstant) {
+            Flow.ToChildren flow = findOnlyInput();
+            if (flow != null) {
                 inheritSets(flow, firstRow, alignedRow + end, worker);
                 return;
             }

@@ -165,8 +165,11 @@ final class SlotMapWriter {
                 union[wordIndexes[index]] |= words[index];
             }
         }
-        return wideCount * (wordCount + 1L)
-                < Arrays.stream(union).map(Long::bitCount).sum();
+        int slotCount = 0;
+        for (long word : union) {
+            slotCount += Long.bitCount(word);
+        }
+        return wideCount * (wordCount + 1L) < slotCount;
     }
 
     private void writeWideGroups() {

@@ -71,7 +71,9 @@ final class Stage {
     private void evaluateUntilIdle() {
         boolean hadWork = true;
         while (hadWork) {
-            repeatUntilIdle(Layer::evaluateRows);
+            do {
+                repeatUntilIdle(Layer::evaluateRows);
+            } while (repeatUntilIdle(Layer::resumeDeferredRows));
             repeatUntilIdle(layer -> layer.cycles.retractRows());
             hadWork = repeatUntilIdle(layer -> layer.cycles.deriveRows());
             layers.forEach(layer -> layer.cycles.publishChanges());

@@ -125,6 +125,26 @@ class SliceStoreTest {
         assertThat(countRows(Entity.KIND, 0)).isZero();
     }
 
+    /** A large batch has an entry for each row whose set has changed at any time, so the size shows how many rows were visited. */
+    @Test
+    void appendToAChainChangesOnlyItsEnd() {
+        int length = 3000;
+        loadOffices(1);
+        IntStream.range(0, length).forEach(id -> upsertRow(Entity.KIND, id, 0, id - 1));
+        upsertRow(Entity.PRODUCT, 0, length - 1, 0, 0);
+        upsertRow(Entity.PRICE_LIST, 0, 0);
+        upsertRow(Entity.PRICE, 0, 0, 0, 0);
+        upsertRow(Entity.ASSIGNMENT, 0, 0, 0);
+        commitNext(sliceStore);
+
+        upsertRow(Entity.KIND, length, 0, length - 1);
+        upsertRow(Entity.KIND, length + 1, 0, length);
+        upsertRow(Entity.PRODUCT, 0, length + 1, 0, 0);
+
+        assertThat(commitNext(sliceStore).size()).isEqualTo(3);
+        assertThat(countRows(Entity.KIND, 0)).isEqualTo(length + 2);
+    }
+
     @Test
     void batchLargerThanTheHeapBufferSpills() {
         int rowCount = 2_600_000;

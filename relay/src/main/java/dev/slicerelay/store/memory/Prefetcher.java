@@ -11,10 +11,14 @@ public final class Prefetcher {
     /** The largest group. Its cache lines and address translations must stay cached until they are used. */
     public static final int GROUP_SIZE = 128;
 
+    private static final int MIN_DENSE_ID_COUNT = 16;
+    private static final int MAX_DENSE_STRIDE = 6;
+
     /** The last element takes the values of prefetches, because the compiler would remove loads whose values are unused. */
     private final int[] ids = new int[GROUP_SIZE + 1];
 
     private int idCount;
+    private int[] denseValues = {};
 
     /** Starts a chain at the elements of {@code firstIds} in [start, end). Negative ids are skipped. */
     public Prefetcher startAt(int[] firstIds, int start, int end) {
@@ -70,6 +74,9 @@ public final class Prefetcher {
     }
 
     private Prefetcher followInts(PackedArray array, int bias) {
+        if (tryFollowDenseIds(array, bias)) {
+            return this;
+        }
         // Decoding branches on the page's descriptor and on the code, so the cache misses overlap only in loops of
         // their own.
         int sum = 0;
@@ -86,6 +93,27 @@ public final class Prefetcher {
             }
         }
         return this;
+    }
+
+    /** Decodes the whole range of the ids if it is short, which costs a tenth for each element. */
+    private boolean tryFollowDenseIds(PackedArray array, int bias) {
+        int minId = Integer.MAX_VALUE;
+        int maxId = -1;
+        for (int index = 0; index < idCount; index++) {
+            minId = Math.min(minId, ids[index]);
+            maxId = Math.max(maxId, ids[index]);
+        }
+        if (idCount < MIN_DENSE_ID_COUNT || minId < 0 || maxId - minId >= MAX_DENSE_STRIDE * idCount) {
+            return false;
+        }
+        if (denseValues.length == 0) {
+            denseValues = new int[MAX_DENSE_STRIDE * GROUP_SIZE];
+        }
+        array.copyInts(minId, maxId - minId + 1, denseValues);
+        for (int index = 0; index < idCount; index++) {
+            ids[index] = denseValues[ids[index] - minId] + bias;
+        }
+        return true;
     }
 
     /** Replaces each id by the int at index {@code field} of the record of {@code recordLength} ints that {@code 1 << shift} ids share. */

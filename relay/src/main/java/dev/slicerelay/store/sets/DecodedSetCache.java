@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecodedSetCache {
     private static final int MAX_WORDS = 1 << 18;
-    private static final int MAX_ENTRY_COUNT = 1 << 12;
+    private static final int MAX_ENTRY_COUNT = 1 << 14;
 
     private final SetStore sets;
 
@@ -67,7 +67,7 @@ final class DecodedSetCache {
     private int getEntry(int set) {
         int entryCount =
                 Math.min(MAX_ENTRY_COUNT, MAX_WORDS >> (31 - Integer.numberOfLeadingZeros(sets.getWordCount())));
-        return ((set * 0x9E3779B1) >>> 20) & (entryCount - 1);
+        return ((set * 0x9E3779B1) >>> 18) & (entryCount - 1);
     }
 
     private long getTag(int set) {

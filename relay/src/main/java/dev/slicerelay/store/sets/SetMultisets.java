@@ -38,6 +38,7 @@ public final class SetMultisets {
     private final SetDelta delta;
     private final int[] entries = new int[MAX_LIST_LENGTH + 2];
     private int length;
+    private boolean mayChangeUnion;
     private BlockHeap heap;
     private BlockAllocator allocator;
     private SlotCounters counters;
@@ -68,35 +69,51 @@ public final class SetMultisets {
 
     /** Removes one occurrence of {@code removedSet}, adds one of {@code addedSet}, and returns the new handle. */
     public int replaceSet(int handle, int removedSet, int addedSet) {
-        if (!readList(handle)) {
-            return counters.replaceSet(handle, removedSet, addedSet);
+        if (hasCounters(handle)) {
+            int newHandle = counters.replaceSet(handle, removedSet, addedSet);
+            mayChangeUnion = counters.hasChangedMembers();
+            return newHandle;
         }
+        boolean hasHeavierSet = sets.keepsUnions() && sets.getWeight(addedSet) > sets.getWeight(removedSet);
+        if (!hasHeavierSet && tryOverwriteEntry(handle, removedSet, addedSet)) {
+            mayChangeUnion = true;
+            return handle;
+        }
+        readList(handle);
         int oldLength = length;
-        if (removedSet != NO_SET) {
-            removeEntry(removedSet);
-        }
-        if (addedSet != NO_SET) {
-            addEntry(addedSet);
-        }
-        boolean hasHeavierSet = addedSet >= SetStore.FIRST_STORED_SET
-                && (length > oldLength || sets.getWeight(addedSet) > sets.getWeight(removedSet));
-        return writeList(handle, hasHeavierSet);
+        mayChangeUnion = removedSet != NO_SET && removeEntry(removedSet) && removedSet != OfficeSets.EMPTY;
+        mayChangeUnion |= addedSet != NO_SET && addEntry(addedSet) && addedSet != OfficeSets.EMPTY;
+        return writeList(handle, hasHeavierSet || (addedSet >= SetStore.FIRST_STORED_SET && length > oldLength));
     }
 
-    /**
-     * Returns false only if a {@link #replaceSet} call that has returned {@code handle} has left the inputs of {@link
-     * SetUnion#finishAcyclicUnion} as they were.
-     */
-    public boolean mayChangeUnion(int handle, int removedSet, int addedSet) {
-        if (readList(handle)) {
-            return (removedSet > OfficeSets.EMPTY && findEntry(removedSet) < 0)
-                    || (addedSet > OfficeSets.EMPTY && getCount(findEntry(addedSet)) == 1);
+    /** Replaces the only occurrence of {@code removedSet} in a block of several sets, unless that has {@code addedSet} already. */
+    private boolean tryOverwriteEntry(int handle, int removedSet, int addedSet) {
+        if (handle <= 0 || removedSet == NO_SET || addedSet == NO_SET) {
+            return false;
         }
-        delta.compareSets(removedSet, addedSet);
-        return removedSet == OfficeSets.ALL
-                || addedSet == OfficeSets.ALL
-                || counters.hasLowCounter(handle, delta.getLostSlots(), 0)
-                || counters.hasLowCounter(handle, delta.getGainedSlots(), 1);
+        ByteBuffer chunk = heap.getChunk(handle);
+        int start = BlockHeap.getOffset(chunk, handle);
+        int count = chunk.getInt(start);
+        int removedIndex = 0;
+        for (int index = 1; index <= count; index++) {
+            int entry = chunk.getInt(start + index * Integer.BYTES);
+            if (entry == addedSet) {
+                return false;
+            }
+            removedIndex = entry == removedSet ? index : removedIndex;
+        }
+        boolean isOnlyOccurrence =
+                removedIndex > 0 && (removedIndex == count || heap.getInt(handle, removedIndex + 1) >= 0);
+        if (count == 1 || !isOnlyOccurrence) {
+            return false;
+        }
+        heap.setInt(handle, removedIndex, addedSet);
+        return true;
+    }
+
+    /** Returns false only if the last {@link #replaceSet} call has left the inputs of {@link SetUnion#finishAcyclicUnion} as they were. */
+    public boolean mayChangeUnion() {
+        return mayChangeUnion;
     }
 
     /** Returns the handle of a multiset of the ints of {@code source} with indexes in [fromIndex, toIndex). */
@@ -237,7 +254,8 @@ public final class SetMultisets {
         return -1;
     }
 
-    private void addEntry(int set) {
+    /** Returns whether it is the first occurrence. */
+    private boolean addEntry(int set) {
         int index = findEntry(set);
         if (index < 0) {
             entries[length++] = set;
@@ -248,9 +266,11 @@ public final class SetMultisets {
             entries[index + 1] = -2;
             length++;
         }
+        return index < 0;
     }
 
-    private void removeEntry(int set) {
+    /** Returns whether it was the last occurrence. */
+    private boolean removeEntry(int set) {
         int index = findEntry(set);
         if (index < 0) {
             throw new IllegalStateException("set " + set + " is not in the multiset from which it is removed");
@@ -262,5 +282,6 @@ public final class SetMultisets {
             System.arraycopy(entries, index + count, entries, index + count - 1, length - index - count);
             length--;
         }
+        return count == 1;
     }
 }

@@ -27,7 +27,12 @@ final class SlotCounters {
     private final BlockAllocator allocator;
     private final SetStore sets;
     private final SetDelta delta;
-    private long[] carries = {};
+
+    /** Whether a counter has reached or left 0 in the last {@link #replaceSet}. */
+    private boolean hasChangedMembers;
+
+    /** The counters that need another plane in the word at which {@link #addToWords} has stopped. */
+    private long overflow;
 
     SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets, SetDelta delta) {
         this.delta = delta;
@@ -59,6 +64,7 @@ final class SlotCounters {
 
     /** Implements {@link SetMultisets#replaceSet}. */
     int replaceSet(int block, int removedSet, int addedSet) {
+        hasChangedMembers = true;
         int growth = Boolean.compare(addedSet != SetMultisets.NO_SET, removedSet != SetMultisets.NO_SET);
         if (growth != 0 && heap.addInt(block, SET_COUNT, growth) == 0) {
             freeBlocks(block);
@@ -68,8 +74,13 @@ final class SlotCounters {
         if (allGrowth != 0) {
             heap.addInt(block, ALL_COUNT, allGrowth);
         }
+        hasChangedMembers = allGrowth != 0;
         delta.compareSets(removedSet, addedSet);
         return addToCounters(addToCounters(block, 0, delta.getLostSlots(), 0, -1), 0, delta.getGainedSlots(), 0, 0);
+    }
+
+    boolean hasChangedMembers() {
+        return hasChangedMembers;
     }
 
     int countSets(int block) {
@@ -100,27 +111,15 @@ final class SlotCounters {
         }
         int nextWord = firstWord + wordCount;
         int toRank = nextWord == sets.getWordCount() ? slots.size() : slots.findRank(nextWord);
-        if (carries.length < toRank) {
-            carries = new long[sets.getWordCount()];
-        }
-        for (int rank = fromRank; rank < toRank; rank++) {
-            carries[rank] = slots.getWord(rank);
-        }
-        long remaining = toRank - (long) fromRank;
-        // An increment carries on from a set bit, and a decrement from a clear bit.
-        for (int plane = 0; remaining != 0; plane++) {
-            if (plane == -heap.getInt(block, PLANE_COUNT)) {
+        for (int rank = fromRank; rank < toRank; ) {
+            rank = addToWords(block, firstWord, slots, rank, toRank, borrowMask);
+            if (overflow != 0) {
+                int plane = -heap.getInt(block, PLANE_COUNT);
                 block = resizeBlock(block, plane + 1, wordCount);
-            }
-            ByteBuffer chunk = heap.editChunk(block, HEADER_BYTES + (plane + 1) * wordCount * Long.BYTES);
-            int planeOffset = getPlaneOffset(chunk, block, plane, wordCount) - firstWord * Long.BYTES;
-            remaining = 0;
-            for (int rank = fromRank; rank < toRank; rank++) {
-                int offset = planeOffset + slots.getWordIndex(rank) * Long.BYTES;
-                long word = chunk.getLong(offset);
-                chunk.putLong(offset, word ^ carries[rank]);
-                carries[rank] &= word ^ borrowMask;
-                remaining |= carries[rank];
+                heap.setLong(
+                        block,
+                        HEADER_BYTES / Long.BYTES + plane * wordCount + slots.getWordIndex(rank - 1) - firstWord,
+                        overflow);
             }
         }
         if (toRank < slots.size()) {
@@ -132,27 +131,32 @@ final class SlotCounters {
         return block;
     }
 
-    /** Returns whether any of {@code slots} has a counter of at most {@code maxCount}, which is 0 or 1. Each must have been counted before. */
-    boolean hasLowCounter(int firstBlock, SlotWords slots, int maxCount) {
-        int rank = 0;
-        for (int block = firstBlock, firstWord = 0; rank < slots.size(); firstWord += MAX_BLOCK_WORDS) {
-            ByteBuffer chunk = heap.getChunk(block);
-            int wordCount = heap.getInt(block, WORD_COUNT);
-            int planeCount = -heap.getInt(block, PLANE_COUNT);
-            int firstOffset = getPlaneOffset(chunk, block, 0, wordCount) - firstWord * Long.BYTES;
-            for (; rank < slots.size() && slots.getWordIndex(rank) < firstWord + MAX_BLOCK_WORDS; rank++) {
-                long lowSlots = slots.getWord(rank);
-                for (int plane = maxCount; plane < planeCount; plane++) {
-                    lowSlots &=
-                            ~chunk.getLong(firstOffset + (plane * wordCount + slots.getWordIndex(rank)) * Long.BYTES);
-                }
-                if (lowSlots != 0) {
-                    return true;
-                }
+    /** Updates the words of one block up to {@code toRank} or to the first {@link #overflow}, and returns the next rank. */
+    private int addToWords(int block, int firstWord, SlotWords slots, int fromRank, int toRank, long borrowMask) {
+        int planeBytes = heap.getInt(block, WORD_COUNT) * Long.BYTES;
+        int byteCount = -heap.getInt(block, PLANE_COUNT) * planeBytes;
+        ByteBuffer chunk = heap.editChunk(block, HEADER_BYTES + byteCount);
+        int firstOffset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES - firstWord * Long.BYTES;
+        long carry = 0;
+        long changedMembers = 0;
+        int rank = fromRank;
+        for (; rank < toRank && carry == 0; rank++) {
+            carry = slots.getWord(rank);
+            // The counters that were 0 before an increment, or are 0 after a decrement.
+            long zeros = carry;
+            int start = firstOffset + slots.getWordIndex(rank) * Long.BYTES;
+            for (int offset = start; offset < start + byteCount && (carry | zeros) != 0; offset += planeBytes) {
+                long word = chunk.getLong(offset);
+                chunk.putLong(offset, word ^ carry);
+                zeros &= ~(word ^ (carry & borrowMask));
+                // An increment carries on from a set bit, and a decrement from a clear bit.
+                carry &= word ^ borrowMask;
             }
-            block = heap.getInt(block, NEXT_BLOCK);
+            changedMembers |= zeros;
         }
-        return false;
+        hasChangedMembers |= changedMembers != 0;
+        overflow = carry;
+        return rank;
     }
 
     void addUnion(int firstBlock, SetUnion union) {

@@ -55,9 +55,9 @@ class SetMultisetsTest {
             BitSet expected = new BitSet();
             elements.forEach(set -> expected.or(members.get(set)));
             if (multisets.hasCounters(handle) && hadCounters) {
-                assertThat(multisets.mayChangeUnion(handle, removed, added)).isEqualTo(!expected.equals(oldUnion));
+                assertThat(multisets.mayChangeUnion()).isEqualTo(!expected.equals(oldUnion));
             } else if (!expected.equals(oldUnion)) {
-                assertThat(multisets.mayChangeUnion(handle, removed, added)).isTrue();
+                assertThat(multisets.mayChangeUnion()).isTrue();
             }
             assertThat(multisets.countSets(handle)).isEqualTo(elements.size());
             assertThat(readMembers(computeUnion(handle))).isEqualTo(expected);
