@@ -279,6 +279,29 @@ public final class AssignedStore extends TableStore {
         }
     }
 
+    /** Returns to the last commit from a batch that has had only {@link #writeRows}. */
+    public void undoWrites() {
+        requireState(state == State.WRITING, "undoWrites");
+        runWrite(() -> tables.forEach(this::undoChanges));
+        state = State.COMMITTED;
+    }
+
+    private void undoChanges(TableGraph table) {
+        for (int entry = 0; entry < table.changes.size(); entry++) {
+            int row = table.changes.getRow(entry);
+            resources.getSets().retainSet(table.changes.getOldSet(entry));
+            resources.getSets().releaseSet(table.rows.getSet(row));
+            table.rows.sliceSets.setInt(row, table.changes.getOldSet(entry));
+            long oldAddress = table.changes.getOldAddress(entry);
+            if (oldAddress == RowImages.ABSENT) {
+                table.index.deleteRow(row);
+            } else if (oldAddress != table.index.getAddress(row)) {
+                table.index.restoreAddress(row, oldAddress);
+            }
+        }
+        table.changes.clear();
+    }
+
     /** Makes {@code next} the offices from the commit on. The commit removes every other slot from all sets. */
     public void assignOffices(AssignedOffices next) {
         startWrite("assignOffices");

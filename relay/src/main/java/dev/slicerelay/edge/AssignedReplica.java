@@ -8,81 +8,51 @@ import dev.slicerelay.closure.AssignedOffices;
 import dev.slicerelay.closure.AssignedRows;
 import dev.slicerelay.closure.AssignedStore;
 import dev.slicerelay.delivery.DeliveryHub;
-import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.replica.StoreReplica;
-import dev.slicerelay.store.memory.ParallelTasks;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies a parent's {@link FeedRecord}s to an {@link AssignedStore}. An update is staged until its commit, so a slow or broken link
- * neither delays the edge's offices nor leaves a part of a batch. Only a rebuild's first pass goes straight into the new store.
+ * Applies a parent's {@link FeedRecord}s to an {@link AssignedStore}. An update is staged until its commit, so a slow or broken link leaves no part
+ * of a batch. A rebuild's first pass goes straight into the new store.
+ *
+ * <p>A large batch that arrives quickly is also written <em>early</em>, while its later records are still on the link, which leaves little work for its
+ * commit. That excludes the store's readers. So the writes are undone if the commit is late, and repeated once it has arrived.
  */
 public final class AssignedReplica extends StoreReplica<AssignedStore> {
     private static final Logger LOG = LoggerFactory.getLogger(AssignedReplica.class);
 
-    /** Beyond this size of its decoded rows, an update is staged on disk. */
-    private static final long MAX_STAGED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    /** Early writes start if this many rows arrive within {@link #EARLY_START_NANOS}, and then take this many at a time. */
+    static final int EARLY_ROW_COUNT = 1 << 14;
 
-    /** The objects of a decoded row. */
-    private static final int ROW_OVERHEAD_BYTES = 64;
+    private static final long EARLY_START_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** A rebuild decodes and stores this many records at once. */
-    private static final int LOADED_RECORD_COUNT = 4 * ParallelTasks.MAX_THREAD_COUNT;
+    /** Counted from the batch's first record. */
+    private static final long EARLY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final Path spillDirectory;
+    private final LongSupplier nanoClock;
 
     private @Nullable StagedUpdate update;
+    private boolean mayWriteEarly;
     private @Nullable DeliveryPolicy policy;
     private @Nullable History history;
     private RowEraser eraser = new RowEraser();
 
-    private final class StagedUpdate implements AutoCloseable {
-        final FeedRecord.@Nullable Begin begin;
-        final Schema schema;
-        final SpillBuffer storage = new SpillBuffer(spillDirectory, 0);
-        final List<Supplier<FeedRecord>> rows = new ArrayList<>();
-        final List<Supplier<FeedRecord>> keyChanges = new ArrayList<>();
-        final List<byte[]> loadRecords = new ArrayList<>();
-        long heapBytes;
-
-        StagedUpdate(FeedRecord.@Nullable Begin begin) {
-            this.begin = begin;
-            schema = begin != null && begin.schema() != null
-                    ? begin.schema()
-                    : requireStore().getDefinition().schema();
-        }
-
-        Supplier<FeedRecord> stageRecord(FeedRecord record, byte[] bytes, long decodedBytes) {
-            heapBytes += decodedBytes;
-            if (heapBytes <= MAX_STAGED_HEAP_BYTES) {
-                return () -> record;
-            }
-            SpillBuffer.Handle handle = storage.writeBytes(bytes);
-            return () -> FeedCodec.decodeRecord(storage.readBytes(handle), () -> schema);
-        }
-
-        @Override
-        public void close() {
-            storage.close();
-        }
-    }
-
     public AssignedReplica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
         super(directory, hub, options, checkpointInterval, "its parent");
         spillDirectory = directory.resolve(LEDGER_DIRECTORY);
+        nanoClock = options.nanoClock();
         hub.allowUnconfirmedAdmission();
     }
 
@@ -105,12 +75,31 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     void discardUpdate() {
         try (StagedUpdate _ = update) {
+            undoEarlyWrites();
+        } finally {
             update = null;
         }
     }
 
+    /** Admits the readers again until the batch's commit. */
+    void undoEarlyWrites() {
+        mayWriteEarly = false;
+        if (hasEarlyWrites()) {
+            requireNonNull(update).rewindRows();
+            requireStore().undoWrites();
+            unlockStore();
+        }
+    }
+
+    private boolean hasEarlyWrites() {
+        return update != null && update.getTakenRowCount() > 0 && getPublished() != null;
+    }
+
     void maintainPublishedStore() {
-        if (getPublished() != null) {
+        if (update != null && nanoClock.getAsLong() - update.startNanos > EARLY_TIMEOUT_NANOS) {
+            undoEarlyWrites();
+        }
+        if (getPublished() != null && !hasEarlyWrites()) {
             maintainStore();
             advanceErasure();
         }
@@ -125,28 +114,24 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     void applyRecord(byte[] bytes) {
         if (FeedCodec.isLoad(bytes)) {
-            queueLoad(bytes);
+            if (openUpdate().addLoadRecord(bytes)) {
+                loadStagedRows();
+            }
             return;
         }
-        loadQueuedRows();
+        loadStagedRows();
         switch (FeedCodec.decodeRecord(bytes, () -> openUpdate().schema)) {
             case FeedRecord.Begin begin -> beginTransfer(begin);
-            case FeedRecord.Rows rows ->
-                openUpdate().rows.add(openUpdate().stageRecord(rows, bytes, estimateBytes(rows)));
-            case FeedRecord.KeyChanges keys ->
-                openUpdate()
-                        .keyChanges
-                        .add(openUpdate()
-                                .stageRecord(
-                                        keys,
-                                        bytes,
-                                        bytes.length
-                                                + 2L
-                                                        * ROW_OVERHEAD_BYTES
-                                                        * keys.changes().size()));
+            case FeedRecord.Rows rows -> {
+                openUpdate().addRows(rows, bytes);
+                writeEarly(openUpdate());
+            }
+            case FeedRecord.KeyChanges keys -> openUpdate().addKeyChanges(keys, bytes);
             case FeedRecord.Commit commit -> {
-                commitUpdate(openUpdate(), commit);
-                discardUpdate();
+                try (StagedUpdate staged = openUpdate()) {
+                    update = null;
+                    commitUpdate(staged, commit);
+                }
             }
             case FeedRecord.EmptyBatches batches ->
                 batches.positions().forEach(position -> {
@@ -169,50 +154,33 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
         }
     }
 
-    private void queueLoad(byte[] record) {
-        StagedUpdate staged = openUpdate();
-        staged.loadRecords.add(record);
-        if (staged.loadRecords.size() == LOADED_RECORD_COUNT || record.length > 2 * FeedCodec.MAX_CHUNK_BYTES) {
-            loadQueuedRows();
+    private void loadStagedRows() {
+        List<AssignedRows> parts = update == null ? List.of() : update.takeLoadedRows();
+        if (!parts.isEmpty()) {
+            requireStore().loadRows(parts);
+            parts.forEach(part -> countLoadedRows(part.values().size()));
         }
     }
 
-    private void loadQueuedRows() {
-        StagedUpdate staged = update;
-        if (staged == null || staged.loadRecords.isEmpty()) {
-            return;
+    private void writeEarly(StagedUpdate staged) {
+        mayWriteEarly &= hasEarlyWrites() || nanoClock.getAsLong() - staged.startNanos < EARLY_START_NANOS;
+        if (mayWriteEarly && staged.getRowCount() - staged.getTakenRowCount() >= EARLY_ROW_COUNT) {
+            staged.takeRows(parts -> lockStore().writeRows(parts));
         }
-        AssignedRows[] parts = new AssignedRows[staged.loadRecords.size()];
-        ParallelTasks.runTasks(
-                parts.length,
-                index -> parts[index] =
-                        toAssignedRows(FeedCodec.decodeRecord(staged.loadRecords.get(index), () -> staged.schema)));
-        staged.loadRecords.clear();
-        requireStore().loadRows(List.of(parts));
-        Stream.of(parts).forEach(part -> countLoadedRows(part.values().size()));
-    }
-
-    private static AssignedRows toAssignedRows(FeedRecord record) {
-        FeedRecord.Rows rows = (FeedRecord.Rows) record;
-        return new AssignedRows(
-                rows.table(), rows.kind() != FeedRecord.RowKind.KEY, rows.values(), rows.edits(), rows.editNumbers());
-    }
-
-    private static long estimateBytes(FeedRecord.Rows rows) {
-        long byteCount = (long) Long.BYTES * rows.edits().getWords().length;
-        for (byte[] value : rows.values()) {
-            byteCount += (long) ROW_OVERHEAD_BYTES + value.length;
-        }
-        return byteCount;
     }
 
     private StagedUpdate openUpdate() {
-        StagedUpdate current = update;
-        if (current == null) {
-            current = new StagedUpdate(null);
-            update = current;
-        }
-        return current;
+        return update != null ? update : startUpdate(null);
+    }
+
+    private StagedUpdate startUpdate(FeedRecord.@Nullable Begin begin) {
+        Schema schema = begin != null && begin.schema() != null
+                ? begin.schema()
+                : requireStore().getDefinition().schema();
+        StagedUpdate started = new StagedUpdate(begin, schema, spillDirectory, nanoClock.getAsLong());
+        update = started;
+        mayWriteEarly = begin == null;
+        return started;
     }
 
     private void beginTransfer(FeedRecord.Begin begin) {
@@ -226,7 +194,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
             throw new MalformedDataException("an update starts at " + begin.from() + ", and the store is at "
                     + requireStore().getPosition());
         }
-        update = new StagedUpdate(begin);
+        var _ = startUpdate(begin);
     }
 
     private void commitUpdate(StagedUpdate staged, FeedRecord.Commit commit) {
@@ -245,7 +213,8 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
                 changeLayout(locked -> locked.changeSchema(staged.schema, begin.replacedTables()));
             }
         }
-        writeRows(staged.rows);
+        staged.takeRows(parts -> lockStore().writeRows(parts));
+        countChanges(staged.getRowCount());
         AssignedOffices previousOffices = store.getOffices();
         if (commit.offices() != null) {
             lockStore().assignOffices(commit.offices());
@@ -255,11 +224,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
             if (store.getSlotLimit() > previousOffices.getSlotLimit()) {
                 ledger.getKeyLog().discardCompleteness(Long.MAX_VALUE);
             }
-            for (Supplier<FeedRecord> record : staged.keyChanges.reversed()) {
-                ledger.getKeyLog()
-                        .importChanges(
-                                ((FeedRecord.KeyChanges) record.get()).changes().reversed(), commit.position());
-            }
+            staged.scanKeyChanges(changes -> ledger.getKeyLog().importChanges(changes, commit.position()));
             if (commit.offices() != null) {
                 getDeliveryHub().endUnservedSessions(ledger);
             }
@@ -276,23 +241,8 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
         }
     }
 
-    private void writeRows(List<Supplier<FeedRecord>> records) {
-        List<AssignedRows> parts = new ArrayList<>();
-        long byteCount = 0;
-        for (int index = 0; index < records.size(); index++) {
-            FeedRecord.Rows rows = (FeedRecord.Rows) records.get(index).get();
-            parts.add(toAssignedRows(rows));
-            countChanges(rows.values().size());
-            byteCount += estimateBytes(rows);
-            if (byteCount >= MAX_STAGED_HEAP_BYTES / 8 || index == records.size() - 1) {
-                lockStore().writeRows(parts);
-                parts.clear();
-                byteCount = 0;
-            }
-        }
-    }
-
     private void setPolicy(DeliveryPolicy next) {
+        undoEarlyWrites();
         policy = next;
         applyPolicy(next);
     }

@@ -56,6 +56,12 @@ public final class ParentFeed {
         runWrite(replica::maintainPublishedStore);
     }
 
+    /** Leaves the store between batches, so that it can write a checkpoint. The writer calls it last. */
+    public void stopWriting() {
+        current = null;
+        runWrite(replica::undoEarlyWrites);
+    }
+
     /** Any failure may have left a part of a batch in the store, which therefore is rebuilt. */
     private void runWrite(Runnable write) {
         try {
@@ -75,8 +81,8 @@ public final class ParentFeed {
     }
 
     private void discardStore() {
-        startStream(0);
         replica.close();
+        startStream(0);
         if (current != null) {
             current.link.execute(current.link::close);
             current = null;
@@ -168,6 +174,7 @@ public final class ParentFeed {
         @Override
         public void onClosed() {
             isClosed = true;
+            executeIfCurrent(replica::undoEarlyWrites);
         }
     }
 }

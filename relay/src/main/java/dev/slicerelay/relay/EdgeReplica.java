@@ -43,6 +43,7 @@ public final class EdgeReplica implements AutoCloseable {
         ScheduledThreadPoolExecutor writer = resources.addResource(new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("feed").factory(), new ThreadPoolExecutor.DiscardPolicy()));
         feed = new ParentFeed(replica, writer, System::nanoTime);
+        resources.addResource(() -> writer.execute(feed::stopWriting));
         var _ = writer.scheduleWithFixedDelay(feed::maintainStore, 1, 1, TimeUnit.SECONDS);
     }
 

@@ -148,7 +148,7 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
         loadedRowCount.add(count);
     }
 
-    protected final void countChanges(int count) {
+    protected final void countChanges(long count) {
         changeCount.add(count);
     }
 
@@ -399,7 +399,8 @@ public abstract class StoreReplica<S extends TableStore> implements AutoCloseabl
                 });
     }
 
-    private void unlockStore() {
+    /** Admits the readers. The store must be between batches, or closed. */
+    protected final void unlockStore() {
         hub.setApplyingBatch(false);
         if (lock.isWriteLockedByCurrentThread()) {
             lock.writeLock().unlock();

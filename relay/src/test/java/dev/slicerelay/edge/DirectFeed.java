@@ -220,6 +220,12 @@ public final class DirectFeed implements AutoCloseable {
         confirmParent();
     }
 
+    /** Lets time pass in which the edge receives nothing, and only maintains its store. */
+    public void stallLink(Duration duration) {
+        clockNanos += duration.toNanos();
+        feed.maintainStore();
+    }
+
     /** Runs both nodes until the edge is at the parent's position. It fails if the connection ends. */
     public void awaitEdge() {
         runTasks(Long.MAX_VALUE);

@@ -7,6 +7,7 @@ import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.closure.RandomDefinitions;
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.closure.Slices;
+import dev.slicerelay.closure.TableStore;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.sets.SetStore;
 import java.nio.ByteBuffer;
@@ -79,6 +80,15 @@ class FeedPropertyTest {
         feed.setOffices(officeIds.stream()
                 .filter(id -> feed.getOffices().contains(id) != (random.nextInt(divisor) == 0))
                 .toList());
+    }
+
+    /** Returns the store's row count, and the rows of each table with their offices. */
+    static List<Object> readStore(TableStore store, Set<String> officeIds) {
+        return List.of(
+                store.getRowCount(),
+                IntStream.range(0, store.getDefinition().schema().tables().size())
+                        .mapToObj(table -> readHolders(store, table, officeIds))
+                        .toList());
     }
 
     static void checkEdge(DirectFeed feed) {

@@ -7,25 +7,15 @@ import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.keys.KeyChange;
 import dev.slicerelay.keys.KeyEvidence;
 import dev.slicerelay.keys.KeyUpdates;
-import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.model.Column;
-import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.KeyOrigin;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;
-import dev.slicerelay.model.RowWriter;
-import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.Table;
-import dev.slicerelay.model.ValueKind;
-import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.Rule;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,138 +26,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An edge for the offices 1 and 2 of three. An item belongs to one office, and a share gives it to another. */
-class FeedTest {
-    private static final int ITEM = 1;
-    private static final int SHARE = 2;
-    private static final Schema SCHEMA = new Schema(
-            1,
-            List.of(
-                    createTable(1, "office", createColumn(1, ValueKind.INTEGER)),
-                    createTable(
-                            2,
-                            "item",
-                            createColumn(1, ValueKind.INTEGER),
-                            createColumn(2, ValueKind.INTEGER),
-                            createColumn(3, ValueKind.BYTES)),
-                    createTable(
-                            3,
-                            "share",
-                            createColumn(1, ValueKind.INTEGER),
-                            createColumn(2, ValueKind.INTEGER),
-                            createColumn(3, ValueKind.INTEGER))),
-            List.of(new ForeignKey("share_item", SHARE, List.of(2), ITEM, List.of(0))));
-    private static final int ITEM_COUNT = 3000;
-    private static final int VALUE_BYTES = 100;
-
-    @TempDir
-    private Path directory;
-
-    private DirectFeed feed;
-    private final List<FeedRecord> records = new ArrayList<>();
-    private final List<byte[]> encodedRecords = new ArrayList<>();
-
-    private static Column createColumn(int id, ValueKind kind) {
-        return new Column(id, "c" + id, kind, 0, kind == ValueKind.BYTES ? "bytea" : "bigint", true);
-    }
-
-    private static Table createTable(long id, String name, Column... columns) {
-        return new Table(id, "public", name, List.of(columns), List.of(0), List.of(), List.of());
-    }
-
-    private static byte[] encodeRow(Object... values) {
-        RowWriter writer = new RowWriter(values.length);
-        for (Object value : values) {
-            if (value instanceof byte[] bytes) {
-                writer.addBytes(bytes, 0, bytes.length);
-            } else {
-                writer.addLong(((Number) value).longValue());
-            }
-        }
-        return writer.finishRow();
-    }
-
-    /** Random bytes, which no encoding hides. */
-    private static byte[] createValue(long seed, int length) {
-        byte[] value = new byte[length];
-        new Random(seed).nextBytes(value);
-        return value;
-    }
-
-    private static byte[] createItem(int id, int office) {
-        return encodeRow(id, office, createValue(id, VALUE_BYTES));
-    }
-
-    @BeforeEach
-    void loadEdge() {
-        feed = new DirectFeed(directory);
-        feed.parent.beginRebuild(new Definition(
-                1,
-                SCHEMA,
-                0,
-                true,
-                List.of(
-                        new Rule(0, new Rule.OfficeColumn(0), null, 1),
-                        new Rule(ITEM, new Rule.OfficeColumn(1), null, 2),
-                        new Rule(SHARE, new Rule.OfficeColumn(1), null, 3))));
-        feed.parent.loadRows(0, 0, List.of(encodeRow(1), encodeRow(2), encodeRow(3)));
-        feed.parent.loadRows(
-                ITEM,
-                0,
-                IntStream.range(0, ITEM_COUNT)
-                        .mapToObj(id -> createItem(id, 1 + id % 3))
-                        .toList());
-        feed.commitBatch();
-        feed.setOffices(List.of("1", "2"));
-        feed.connect();
-        feed.awaitEdge();
-        ByteWriter parts = new ByteWriter();
-        feed.setDataListener(data -> {
-            parts.writeRaw(data.bytes(), 0, data.bytes().length);
-            if (data.last()) {
-                encodedRecords.add(parts.toByteArray());
-                records.add(FeedCodec.decodeRecord(parts.toByteArray(), () -> SCHEMA));
-                parts.clear();
-            }
-        });
-    }
-
-    @AfterEach
-    void closeFeed() {
-        feed.close();
-    }
-
-    private void commitAndCheck() {
-        feed.commitBatch();
-        feed.awaitEdge();
-        FeedPropertyTest.checkEdge(feed);
-    }
-
-    private <T extends FeedRecord> Stream<T> streamRecords(Class<T> type) {
-        return records.stream().filter(type::isInstance).map(type::cast);
-    }
-
-    private long countItemImages() {
-        return streamRecords(FeedRecord.Rows.class)
-                .filter(rows -> rows.table() == ITEM && rows.kind() != FeedRecord.RowKind.KEY)
-                .mapToLong(rows -> rows.values().size())
-                .sum();
-    }
-
-    private void disconnectBeyondTheWindow() {
-        feed.disconnect();
-        feed.runTasks(Long.MAX_VALUE);
-        feed.commitBatch();
-        feed.advanceClock(Duration.ofMinutes(1));
-    }
-
+/** What the feed sends and withholds. */
+class FeedTest extends ItemFeedFixture {
     @Test
     void sendsOnlyTheRowsThatTheEdgeLacks() {
         IntStream.range(0, 300).forEach(id -> feed.parent.upsertRow(SHARE, 0, encodeRow(id, 2, id)));
@@ -251,105 +115,6 @@ class FeedTest {
         feed.parent.deleteRow(ITEM, 0, encodeRow(2));
         commitAndCheck();
         assertThat(streamItemKeys()).contains(encodeRow(5)).doesNotContain(encodeRow(2));
-    }
-
-    private Stream<byte[]> streamItemKeys() {
-        return streamRecords(FeedRecord.Rows.class)
-                .filter(rows -> rows.table() == ITEM)
-                .flatMap(rows -> rows.values().stream()
-                        .map(value -> rows.kind() == FeedRecord.RowKind.KEY
-                                ? value
-                                : RowWriter.extractKey(SCHEMA.getTable(ITEM), value)));
-    }
-
-    /** The table has several ranges, so commits and changes of the scope fall into each scan. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void copiesALargeTableWhileItChanges(int seed) {
-        int itemCount = 140_000;
-        Random random = new Random(seed);
-        feed.disconnect();
-        feed.setDataListener(_ -> {});
-        IntStream.range(0, itemCount)
-                .forEach(id -> feed.parent.upsertRow(ITEM, 0, encodeRow(id, 1 + id % 3, createValue(id, 8))));
-        feed.commitBatch();
-        disconnectBeyondTheWindow();
-        if (seed > 1) {
-            feed.restartEdge(true);
-        }
-        feed.connect();
-        for (int step = 0; step < 120; step++) {
-            feed.runTasks(2 + random.nextInt(4));
-            if (step % 20 == 5 * seed) {
-                feed.setOffices(Stream.of("1", "2", "3")
-                        .filter(_ -> random.nextInt(3) > 0)
-                        .toList());
-            }
-            random.ints(300, 0, itemCount).forEach(id -> {
-                switch (random.nextInt(4)) {
-                    case 0 -> feed.parent.deleteRow(ITEM, 0, encodeRow(id));
-                    case 1 -> feed.parent.upsertRow(SHARE, 0, encodeRow(id % 2000, 1 + random.nextInt(3), id));
-                    default ->
-                        feed.parent.upsertRow(
-                                ITEM, 0, encodeRow(id, 1 + random.nextInt(3), createValue(random.nextInt(), 8)));
-                }
-            });
-            feed.commitBatch();
-            // Ids of deleted rows pass to other keys.
-            feed.advanceClock(Duration.ofSeconds(10));
-        }
-        commitAndCheck();
-    }
-
-    /** Several threads convert the batch at the parent and apply it at the edge, whose slots span several words. */
-    @Test
-    void appliesALargeMoveAmongManyOffices() {
-        int officeCount = 300;
-        int itemCount = 20_000;
-        Random random = new Random(1);
-        IntStream.rangeClosed(4, officeCount).forEach(office -> feed.parent.upsertRow(0, 0, encodeRow(office)));
-        feed.commitBatch();
-        feed.setOffices(IntStream.rangeClosed(1, officeCount)
-                .filter(office -> office % 3 > 0)
-                .mapToObj(Integer::toString)
-                .toList());
-        for (int round = 0; round < 3; round++) {
-            for (int id = 0; id < itemCount; id++) {
-                feed.parent.upsertRow(
-                        ITEM, 0, encodeRow(id, 1 + id / 100, createValue(id % 5 == 0 ? id + round : id, 8)));
-            }
-            random.ints(2 * itemCount, 0, 3 * itemCount)
-                    .forEach(share -> feed.parent.upsertRow(
-                            SHARE, 0, encodeRow(share, 1 + random.nextInt(officeCount), share % itemCount)));
-            commitAndCheck();
-        }
-    }
-
-    /** The log has an entry for each office, and all of them select from the same rows. */
-    @Test
-    void catchUpAcrossAMoveSendsEachLostKeyOnce() {
-        int officeCount = 20;
-        List<Integer> shares = IntStream.range(0, officeCount * ITEM_COUNT)
-                .filter(share -> new Random(31L * share).nextLong() % 4 != 0 && share % ITEM_COUNT % 3 == 2)
-                .boxed()
-                .toList();
-        IntStream.range(10, 10 + officeCount).forEach(office -> feed.parent.upsertRow(0, 0, encodeRow(office)));
-        shares.forEach(share ->
-                feed.parent.upsertRow(SHARE, 0, encodeRow(share, 10 + share / ITEM_COUNT, share % ITEM_COUNT)));
-        feed.commitBatch();
-        feed.setOffices(IntStream.range(10, 10 + officeCount)
-                .mapToObj(Integer::toString)
-                .toList());
-        commitAndCheck();
-        long itemCount = feed.getEdgeStore().getRowCount() - officeCount - shares.size();
-
-        feed.disconnect();
-        shares.forEach(share -> feed.parent.deleteRow(SHARE, 0, encodeRow(share)));
-        disconnectBeyondTheWindow();
-        records.clear();
-        feed.connect();
-        commitAndCheck();
-        assertThat(streamItemKeys().count()).isEqualTo(itemCount).isGreaterThan(900);
     }
 
     @Test
