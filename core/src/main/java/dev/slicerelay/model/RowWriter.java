@@ -2,6 +2,7 @@ package dev.slicerelay.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -46,6 +47,15 @@ public final class RowWriter {
     /** As {@link #encodeKey}, for a caller that has no {@link RowReader} to reuse. */
     public static byte[] extractKey(Table table, byte[] image) {
         return encodeKey(table, new RowReader(table.columns()).wrap(image));
+    }
+
+    /** Returns the image with the values of {@code other} in {@code otherColumns}, and those of {@code row} elsewhere. */
+    public static byte[] mergeRows(Row row, Row other, BitSet otherColumns) {
+        RowWriter writer = new RowWriter(row.getColumnCount());
+        for (int column = 0; column < row.getColumnCount(); column++) {
+            writer.addValue(otherColumns.get(column) ? other : row, column);
+        }
+        return writer.finishRow();
     }
 
     public void addNull() {

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import java.util.List;
+import java.util.BitSet;
 import java.util.Set;
 
 /**
@@ -22,6 +23,12 @@ public interface RowSink {
     default void upsertDistinctRows(int table, int partition, List<byte[]> images) {
         images.forEach(image -> upsertRow(table, partition, image));
     }
+
+    /**
+     * As {@link #upsertRow}, but the columns with the indexes {@code keptColumns} keep the values of the key's last image, even if this batch
+     * has deleted that row. If there is none, a later call replaces or deletes the row. The table has no synthetic key.
+     */
+    void patchRow(int table, int partition, byte[] image, BitSet keptColumns);
 
     /** Deletes a row, if it exists and belongs to {@code partition}. */
     void deleteRow(int table, int partition, byte[] key);

@@ -27,6 +27,7 @@ final class SourceSchema {
     private static final String DUPLICATE_SCHEMA = "42P06";
     private static final List<String> FUNCTION_SCRIPTS = List.of(
             "create-segment-functions.sql",
+            "create-transition-functions.sql",
             "create-trigger-functions.sql",
             "create-trigger-state-functions.sql",
             "create-trigger-change-functions.sql",

@@ -7,6 +7,7 @@ import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ final class BatchWriter {
 
     private static final int MAX_QUEUED_BYTES = 16 << 20;
     private static final int LINKED_ROWS_PER_TASK = 1 << 15;
+    private static final int ASSUMED_KEPT_BYTES = 64 << 10;
 
     private final List<TableGraph> tables;
     private final WorkerPool workers;
@@ -50,6 +52,12 @@ final class BatchWriter {
             applyQueuedWrites();
             tables.get(table).writeDistinctRows(partition, images);
         }
+    }
+
+    /** The kept values are large, and are in memory from the comparison on. */
+    void patchRow(int table, int partition, byte[] image, BitSet keptColumns) {
+        countWrite(image.length + ASSUMED_KEPT_BYTES);
+        tables.get(table).rows.queueWrite(partition, null, image).keptColumns = keptColumns;
     }
 
     void deleteRow(int table, int partition, byte[] key) {

@@ -243,6 +243,12 @@ public final class SliceStore extends TableStore {
         runWrite(() -> writer.upsertDistinctRows(table, partition, images));
     }
 
+    /** As {@link #upsertRow}, but {@code keptColumns} keep their stored values. */
+    public void patchRow(int table, int partition, byte[] image, BitSet keptColumns) {
+        startQueuedWrite("patchRow");
+        runWrite(() -> writer.patchRow(table, partition, image, keptColumns));
+    }
+
     public void deleteRow(int table, int partition, byte[] key) {
         startQueuedWrite("deleteRow");
         runWrite(() -> writer.deleteRow(table, partition, key));

@@ -166,11 +166,12 @@ final class StoredTable {
         }
     }
 
-    void queueWrite(int partition, byte @Nullable [] deletedKey, byte @Nullable [] image) {
+    WriteGroup.Write queueWrite(int partition, byte @Nullable [] deletedKey, byte @Nullable [] image) {
         if (queuedWriteCount++ % Prefetcher.GROUP_SIZE == 0) {
             queuedGroups.add(new WriteGroup());
         }
         queuedGroups.getLast().writes.add(new WriteGroup.Write(partition, deletedKey, image));
+        return queuedGroups.getLast().writes.getLast();
     }
 
     /** Returns the queued writes that can be compared before any is applied. The key of a copy depends on the earlier writes. */

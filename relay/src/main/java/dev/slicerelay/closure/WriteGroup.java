@@ -9,6 +9,7 @@ import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,11 @@ final class WriteGroup {
     /** An upsert, or a delete if {@link #image} is null. The comparison is valid while the row has {@link #comparedAddress}. */
     static final class Write {
         final int partition;
-        final byte @Nullable [] image;
+        byte @Nullable [] image;
+        /** The columns of {@link #image} that each comparison takes from the stored row. */
+        @Nullable
+        BitSet keptColumns;
+
         byte @Nullable [] key;
         int row;
         long comparedAddress;
@@ -111,6 +116,10 @@ final class WriteGroup {
             if (write.image != null && write.comparedAddress != ABSENT) {
                 KeyIndex.RowVersion stored = index.readVersion(row);
                 write.createdHorizon = stored.createdHorizon();
+                if (write.keptColumns != null) {
+                    write.image = RowWriter.mergeRows(
+                            reader.wrap(write.image), storedReader.wrap(stored.image()), write.keptColumns);
+                }
                 write.difference = compareImages(write.image, stored.image());
             }
         }

@@ -152,7 +152,7 @@ final class OfficeRecords {
                 .filter(fields -> fields.columnIds.size() == fieldCount)
                 .toList();
         hasUnreadRecord |= candidates.isEmpty();
-        boolean isCertain = images.isExact()
+        boolean isCertain = images.kind() == RecordPack.Kind.WHOLE
                 && candidates.size() == 1
                 && before.keyColumnId().equals(after.keyColumnId());
         candidates.forEach(fields ->

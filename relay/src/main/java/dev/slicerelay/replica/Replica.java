@@ -73,6 +73,12 @@ public final class Replica extends StoreReplica<SliceStore> implements ChangeSin
     }
 
     @Override
+    public void patchRow(int table, int partition, byte[] image, BitSet keptColumns) {
+        prepareWrite().patchRow(table, partition, image, keptColumns);
+        countChanges(1);
+    }
+
+    @Override
     public void deleteRow(int table, int partition, byte[] key) {
         prepareWrite().deleteRow(table, partition, key);
         countChanges(1);

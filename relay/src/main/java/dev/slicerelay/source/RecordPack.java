@@ -10,20 +10,25 @@ import org.jspecify.annotations.Nullable;
  * concatenated, and the two versions of an updated row have the same index.
  *
  * <p>A question mark before the old text marks a pack whose rows may belong to an inheritance child. A space after a text marks one in which
- * the journal query has escaped bytes, and is repeated after each of its rows.
+ * the journal query has escaped bytes, and is repeated after each of its rows. A tilde precedes both rows of a {@link Kind#PARTIAL} record.
  */
 public final class RecordPack {
-    private static final List<Images> UNREADABLE = List.of(new Images(null, null, false));
+    private static final List<Images> UNREADABLE = List.of(new Images(null, null, Kind.DOUBTFUL));
 
     private RecordPack() {}
 
-    /**
-     * One change record. Without any row, it stands for unknown changes of its relation.
-     *
-     * @param isExact false if the record shows only which keys may have changed
-     */
+    /** What a record's rows show. */
+    public enum Kind {
+        WHOLE,
+        /** An update in which a field that is NULL in both rows has any value, which is the same in both. */
+        PARTIAL,
+        /** Only which keys may have changed. */
+        DOUBTFUL
+    }
+
+    /** One change record. Without any row, it stands for unknown changes of its relation. */
     public record Images(
-            @Nullable ByteBuffer oldRow, @Nullable ByteBuffer newRow, boolean isExact) {}
+            @Nullable ByteBuffer oldRow, @Nullable ByteBuffer newRow, Kind kind) {}
 
     /** Returns the records of two texts, which begin at position 0 of heap buffers. A malformed pack yields one record without rows. */
     public static List<Images> splitPack(@Nullable ByteBuffer oldText, @Nullable ByteBuffer newText) {
@@ -36,10 +41,23 @@ public final class RecordPack {
         }
         List<Images> records = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
-            records.add(new Images(
-                    oldText == null ? null : oldRows.get(index), newText == null ? null : newRows.get(index), isExact));
+            ByteBuffer oldRow = oldText == null ? null : oldRows.get(index);
+            ByteBuffer newRow = newText == null ? null : newRows.get(index);
+            if (isPartial(oldRow) != isPartial(newRow)) {
+                return UNREADABLE;
+            }
+            Kind kind = isPartial(oldRow) ? Kind.PARTIAL : Kind.WHOLE;
+            records.add(new Images(removeTilde(oldRow), removeTilde(newRow), isExact ? kind : Kind.DOUBTFUL));
         }
         return records;
+    }
+
+    private static boolean isPartial(@Nullable ByteBuffer row) {
+        return row != null && row.get(0) == '~';
+    }
+
+    private static @Nullable ByteBuffer removeTilde(@Nullable ByteBuffer row) {
+        return row != null && isPartial(row) ? row.slice(1, row.limit() - 1) : row;
     }
 
     /** Returns no row if the text is malformed. A field with a parenthesis is quoted, and doubles its own quotes. */
@@ -58,7 +76,7 @@ public final class RecordPack {
             byte value = bytes[offset + index];
             isQuoted ^= value == '"';
             if (value == ')' && !isQuoted) {
-                if (bytes[offset + start] != '(') {
+                if (bytes[offset + start + (bytes[offset + start] == '~' ? 1 : 0)] != '(') {
                     return List.of();
                 }
                 ByteBuffer row = text.slice(start, index + 1 - start);

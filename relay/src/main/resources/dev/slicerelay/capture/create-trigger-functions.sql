@@ -13,27 +13,6 @@ EXCEPTION WHEN invalid_parameter_value THEN
     RETURN 'pglz';
 END $$;
 
--- Whether the transition tables of an UPDATE or DELETE may have rows of inheritance children. The writer's snapshot may predate a child,
--- so a version of the table's catalog row that is not the latest proves nothing.
-CREATE OR REPLACE FUNCTION slicerelay.may_have_children(relation oid) RETURNS boolean LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN coalesce((SELECT relhassubclass OR currtid2('pg_catalog.pg_class', ctid) <> ctid FROM pg_class WHERE oid = relation), true);
-END $$;
-
--- Whether a statement on the table that has the type of null_row can be journaled without append_statement. Given a constant, the planner
--- evaluates this, and a plan that reads a transition table is invalidated with the table's catalog entry. So writers do not pay for it.
-CREATE OR REPLACE FUNCTION slicerelay.has_only_own_rows(null_row anyelement) RETURNS boolean LANGUAGE plpgsql IMMUTABLE
-SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN NOT slicerelay.may_have_children((SELECT typrelid FROM pg_type WHERE oid = pg_typeof(null_row)));
-END $$;
-
-CREATE OR REPLACE FUNCTION slicerelay.fetch_images(images refcursor, row_count integer) RETURNS SETOF text LANGUAGE plpgsql STRICT AS $$
-BEGIN
-    RETURN QUERY EXECUTE pg_catalog.format('FETCH %s FROM %I', row_count, images);
-END $$;
-
 -- The trigger functions. Their bodies name no column and qualify every name. record_out bypasses user-defined casts, and a row of a transition
 -- table has a pseudo-type, which can have none. Each block that catches errors writes nothing, so it is assigned no transaction id.
 -- A record with no image makes relays copy the table. It stands for a row that cannot be formatted or is too large.
@@ -87,7 +66,8 @@ DECLARE
         new_image := pg_catalog.textin(pg_catalog.record_out(NEW));$sql$;
     -- The pack of the first 256 rows. The cast truncates a row to 32,768 characters, which bounds the memory.
     first_pack text := $sql$pg_catalog.array_to_string(ARRAY(SELECT (image.*)::varchar(32768) FROM %s_rows image LIMIT 256), '')$sql$;
-    -- The arguments of format: the query of the packs, their length, the test for a change, one pack, and the opening of cursors.
+    -- The arguments of format: the query of the packs, their length, the test for a change, one pack, the opening of cursors,
+    -- and the use of pair_queries.
     -- A row has at least 2 bytes, so a pack of less than 512 is complete. So is one with fewer than 255 boundaries between rows.
     statement_body text := format($sql$
         DECLARE
@@ -96,17 +76,23 @@ DECLARE
             segment pg_catalog.int8 := CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN %1$s END;
             old_cursor pg_catalog.refcursor;
             new_cursor pg_catalog.refcursor;
+            pair_cursor pg_catalog.refcursor;
+            pair_queries pg_catalog.text[];
+            has_several_rows boolean;
         BEGIN
             BEGIN
                 %%1$s;
             EXCEPTION WHEN OTHERS THEN
             END;
             IF (pg_catalog.int4lt(%%2$s, 512) AND %%3$s) IS NOT TRUE THEN
-                IF (pg_catalog.int4lt(%%2$s, 32768) AND pg_catalog.int4lt(
+                %%6$s
+                IF (pair_queries IS NOT NULL AND new_image IS NOT NULL OR pg_catalog.int4lt(%%2$s, 32768) AND pg_catalog.int4lt(
                     pg_catalog.int4mi(pg_catalog.octet_length(%%4$s), pg_catalog.octet_length(pg_catalog.replace(%%4$s, ')(', ')'))), 255)
                 ) IS NOT TRUE THEN
-                    %%5$s
-                    PERFORM slicerelay.append_statement(TG_RELID, old_cursor, new_cursor);
+                    IF pair_cursor IS NULL THEN
+                        %%5$s
+                    END IF;
+                    PERFORM slicerelay.append_statement(TG_RELID, old_cursor, new_cursor, pair_cursor);
                     RETURN NULL;
                 ELSIF NOT %%3$s THEN
                     RETURN NULL;
@@ -120,6 +106,22 @@ DECLARE
         END $sql$, read_segment, format(insert_tuple, 'TG_RELID, old_image, new_image'));
     -- EXECUTE plans each time. A cached plan for a large transition table would be compiled in each later statement.
     open_cursor text := $sql$OPEN %1$s_cursor NO SCROLL FOR EXECUTE 'SELECT (image.*)::pg_catalog.text FROM %1$s_rows image';$sql$;
+    read_pairs text := $sql$
+        IF pair_queries IS NOT NULL THEN
+            BEGIN
+                IF has_several_rows THEN OPEN pair_cursor NO SCROLL FOR EXECUTE pair_queries[2];
+                ELSE EXECUTE pair_queries[1] INTO old_image, new_image;
+                END IF;
+            EXCEPTION WHEN OTHERS THEN
+                pair_cursor := NULL;
+            END;
+        END IF;$sql$;
+    -- The arguments of format: the images of a chunk. A large row has a pack of its own.
+    open_packs text := $sql$OPEN packs NO SCROLL FOR
+        SELECT string_agg(old_image, '') FILTER (WHERE (old_image = new_image) IS NOT TRUE) AS old_images,
+            string_agg(new_image, '') FILTER (WHERE (old_image = new_image) IS NOT TRUE) AS new_images, count(*) AS row_count
+        FROM ROWS FROM (%s) WITH ORDINALITY AS image(old_image, new_image, number)
+        GROUP BY CASE WHEN greatest(octet_length(old_image), octet_length(new_image)) > 3900 THEN -number ELSE (number - 1) / pack_size END$sql$;
     has_only_own_rows text := ' AND slicerelay.has_only_own_rows(CASE WHEN false THEN OLD END)';
     settings text;
     condition text;
@@ -148,11 +150,11 @@ BEGIN
             %s
         END $body$ $sql$, format(insert_tuple, 'relation, old_image, new_image, part_stripe'));
 
-    -- Appends the rows of two cursors, or of one, in packs that mostly fit a page, and closes the cursors. It reads them in chunks, so that
-    -- no query needs a temporary file. A large row has a pack of its own. A question mark makes relays look up the keys of a pack in the table.
+    -- Appends the rows of the open cursors in packs that mostly fit a page, and closes the cursors. It reads them in chunks, so that
+    -- no query needs a temporary file. A question mark makes relays look up the keys of a pack in the table.
     EXECUTE format($sql$
-        CREATE OR REPLACE FUNCTION slicerelay.append_statement(relation oid, old_cursor refcursor, new_cursor refcursor) RETURNS void
-        LANGUAGE plpgsql %1$s SET plan_cache_mode = force_generic_plan SET enable_hashagg = on SET jit = off AS $body$
+        CREATE OR REPLACE FUNCTION slicerelay.append_statement(relation oid, old_cursor refcursor, new_cursor refcursor, pair_cursor refcursor)
+        RETURNS void LANGUAGE plpgsql %1$s SET plan_cache_mode = force_generic_plan SET enable_hashagg = on SET jit = off AS $body$
         DECLARE
             packs refcursor;
             pack record;
@@ -163,13 +165,7 @@ BEGIN
             byte_count bigint;
         BEGIN
             <<chunks>> LOOP
-                OPEN packs NO SCROLL FOR
-                    SELECT string_agg(old_image, '') FILTER (WHERE (old_image = new_image) IS NOT TRUE) AS old_images,
-                        string_agg(new_image, '') FILTER (WHERE (old_image = new_image) IS NOT TRUE) AS new_images, count(*) AS row_count
-                    FROM ROWS FROM (slicerelay.fetch_images(old_cursor, chunk_size), slicerelay.fetch_images(new_cursor, chunk_size))
-                        WITH ORDINALITY AS image(old_image, new_image, number)
-                    GROUP BY CASE WHEN greatest(octet_length(old_image), octet_length(new_image)) > 3900 THEN -number
-                        ELSE (number - 1) / pack_size END;
+                IF pair_cursor IS NULL THEN %3$s; ELSE %4$s; END IF;
                 row_count := 0;
                 byte_count := 1;
                 LOOP
@@ -194,23 +190,28 @@ BEGIN
             END LOOP;
             IF old_cursor IS NOT NULL THEN CLOSE old_cursor; END IF;
             IF new_cursor IS NOT NULL THEN CLOSE new_cursor; END IF;
-        END $body$ $sql$, all_settings, read_segment);
+            IF pair_cursor IS NOT NULL THEN CLOSE pair_cursor; END IF;
+        END $body$ $sql$, all_settings, read_segment,
+        format(open_packs, 'slicerelay.fetch_images(old_cursor, chunk_size), slicerelay.fetch_images(new_cursor, chunk_size)'),
+        format(open_packs, 'slicerelay.fetch_pairs(pair_cursor, chunk_size)'));
 
     FOR level IN 1..2 LOOP
         settings := CASE level WHEN 1 THEN '' ELSE all_settings END;
         condition := ' WHERE ' || CASE level WHEN 1 THEN has_usual_settings ELSE 'true' END;
         EXECUTE format(template, 'capture_insert_' || level, settings, format(statement_body,
             'SELECT ' || format(first_pack, 'new') || ' INTO new_image' || condition,
-            'pg_catalog.octet_length(new_image)', $sql$pg_catalog.textne(new_image, '')$sql$, 'new_image', format(open_cursor, 'new')));
+            'pg_catalog.octet_length(new_image)', $sql$pg_catalog.textne(new_image, '')$sql$, 'new_image', format(open_cursor, 'new'), ''));
         EXECUTE format(template, 'capture_delete_' || level, settings, format(statement_body,
             'SELECT ' || format(first_pack, 'old') || ' INTO old_image' || condition || has_only_own_rows,
-            'pg_catalog.octet_length(old_image)', $sql$pg_catalog.textne(old_image, '')$sql$, 'old_image', format(open_cursor, 'old')));
+            'pg_catalog.octet_length(old_image)', $sql$pg_catalog.textne(old_image, '')$sql$, 'old_image', format(open_cursor, 'old'), ''));
         -- The two transition tables of a table without partitions have the versions of a row at the same index.
         EXECUTE format(template, 'capture_update_' || level, settings, format(statement_body,
-            'SELECT ' || format(first_pack, 'old') || ', ' || format(first_pack, 'new') || ' INTO old_image, new_image'
+            format('SELECT CASE WHEN queries IS NULL THEN %s END, CASE WHEN queries IS NULL THEN %s END, queries,
+                    queries IS NOT NULL AND EXISTS (SELECT FROM new_rows OFFSET 1) INTO old_image, new_image, pair_queries, has_several_rows
+                FROM slicerelay.find_pair_queries(CASE WHEN false THEN OLD END) queries', format(first_pack, 'old'), format(first_pack, 'new'))
                 || condition || has_only_own_rows,
             'pg_catalog.int4pl(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image))',
-            'pg_catalog.textne(old_image, new_image)', 'new_image', format(open_cursor, 'old') || format(open_cursor, 'new')));
+            'pg_catalog.textne(old_image, new_image)', 'new_image', format(open_cursor, 'old') || format(open_cursor, 'new'), read_pairs));
     END LOOP;
     -- Dropping a trigger waits for the table's readers, and giving it this function does not.
     EXECUTE format(template, 'ignore_statement', '', 'BEGIN RETURN NULL; END');

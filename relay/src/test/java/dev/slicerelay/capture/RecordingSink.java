@@ -10,6 +10,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.rules.Definition;
@@ -31,6 +32,7 @@ public final class RecordingSink implements ChangeSink {
     private final Map<Integer, List<Runnable>> pendingRows = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
     private final Map<List<Integer>, String> replacedPartitions = new HashMap<>();
+    private final Map<List<Object>, StoredRow> deletedRows = new HashMap<>();
     private final List<String> copies = new ArrayList<>();
     private @Nullable Definition definition;
     private @Nullable String blockedReason;
@@ -156,6 +158,22 @@ public final class RecordingSink implements ChangeSink {
         storeRow(table, partition, image);
     }
 
+    @Override
+    public synchronized void patchRow(int table, int partition, byte[] image, BitSet keptColumns) {
+        Table definition = getDefinition().schema().getTable(table);
+        ByteBuffer key = ByteBuffer.wrap(RowWriter.extractKey(definition, image));
+        StoredRow stored = tables.get(table).getOrDefault(key, deletedRows.get(List.of(table, key)));
+        upsertRow(
+                table,
+                partition,
+                stored == null
+                        ? image
+                        : RowWriter.mergeRows(
+                                new RowReader(definition.columns()).wrap(image),
+                                new RowReader(definition.columns()).wrap(stored.image),
+                                keptColumns));
+    }
+
     private void storeRow(int table, int partition, byte[] image) {
         Schema schema = getDefinition().schema();
         Row row = new RowReader(schema.getTable(table).columns()).wrap(image);
@@ -172,7 +190,11 @@ public final class RecordingSink implements ChangeSink {
 
     @Override
     public synchronized void deleteRow(int table, int partition, byte[] key) {
-        tables.get(table).computeIfPresent(ByteBuffer.wrap(key), (_, row) -> row.partition == partition ? null : row);
+        StoredRow row = tables.get(table).get(ByteBuffer.wrap(key));
+        if (row != null && row.partition == partition) {
+            deletedRows.put(
+                    List.of(table, ByteBuffer.wrap(key)), tables.get(table).remove(ByteBuffer.wrap(key)));
+        }
     }
 
     @Override
@@ -187,6 +209,7 @@ public final class RecordingSink implements ChangeSink {
     public void commitBatch(Position position) {
         commitHook.run();
         synchronized (this) {
+            deletedRows.clear();
             copies.addAll(replacedPartitions.values());
             replacedPartitions.clear();
             Map<String, List<String>> rows = new TreeMap<>();

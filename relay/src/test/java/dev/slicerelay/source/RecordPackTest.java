@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RecordPackTest {
-    private static final String ALPHABET = "()(),\"\"\\ ?aé";
-    private static final RecordPack.Images UNREADABLE = new RecordPack.Images(null, null, false);
+    private static final String ALPHABET = "()(),\"\"\\ ?~aé";
+    private static final RecordPack.Images UNREADABLE = new RecordPack.Images(null, null, RecordPack.Kind.DOUBTFUL);
 
     private final RandomGenerator random = new SplittableRandom(1);
 
@@ -28,16 +28,21 @@ class RecordPackTest {
             List<String> newRows =
                     Stream.generate(this::generateRow).limit(rowCount).toList();
             String prefix = random.nextBoolean() ? "?" : "";
+            String tilde = random.nextBoolean() ? "~" : "";
             String suffix = random.nextBoolean() ? " " : "";
 
             List<RecordPack.Images> records = RecordPack.splitPack(
-                    wrapText(prefix + String.join("", oldRows)), wrapText(String.join("", newRows) + suffix));
+                    wrapText(prefix + tilde + String.join(tilde, oldRows)),
+                    wrapText(tilde + String.join(tilde, newRows) + suffix));
 
             assertThat(records).map(images -> readText(images.oldRow())).isEqualTo(oldRows);
             assertThat(records)
                     .map(images -> readText(images.newRow()))
                     .isEqualTo(newRows.stream().map(row -> row + suffix).toList());
-            assertThat(records).allMatch(images -> images.isExact() == prefix.isEmpty());
+            RecordPack.Kind kind = tilde.isEmpty() ? RecordPack.Kind.WHOLE : RecordPack.Kind.PARTIAL;
+            assertThat(records)
+                    .map(RecordPack.Images::kind)
+                    .containsOnly(prefix.isEmpty() ? kind : RecordPack.Kind.DOUBTFUL);
         }
     }
 

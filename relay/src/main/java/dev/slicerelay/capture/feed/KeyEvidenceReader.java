@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,13 +46,24 @@ final class KeyEvidenceReader {
     private final List<MigrationEvidence> migrations = new ArrayList<>();
     private final Map<Long, LeafReader> readersByRelation = new HashMap<>();
 
+    /** By table id, the columns whose values a record may omit. They cannot identify a row. */
+    private final Map<Long, Set<Integer>> omittedColumnIds;
+
+    private boolean hasNewOmittedColumn;
+
     /** {@code migration} is null if the table keeps its key. */
     private record LeafReader(
             MigrationColumns columns,
             KeyRecordParser parser,
             @Nullable MigrationEvidence migration) {}
 
-    private KeyEvidenceReader(FeedPoint start, FeedPoint end, KeyUpdates updates, Path spillDirectory) {
+    private KeyEvidenceReader(
+            FeedPoint start,
+            FeedPoint end,
+            KeyUpdates updates,
+            Path spillDirectory,
+            Map<Long, Set<Integer>> omittedColumnIds) {
+        this.omittedColumnIds = omittedColumnIds;
         this.start = start;
         this.end = end;
         this.updates = updates;
@@ -62,17 +74,29 @@ final class KeyEvidenceReader {
     static KeyEvidence readEvidence(
             Connection connection, FeedPoint start, FeedPoint end, KeyUpdates decodedUpdates, Path spillDirectory)
             throws SQLException {
-        KeyEvidenceReader reader = new KeyEvidenceReader(start, end, decodedUpdates, spillDirectory);
+        Map<Long, Set<Integer>> omittedColumnIds = new HashMap<>();
+        while (true) {
+            KeyEvidenceReader reader =
+                    new KeyEvidenceReader(start, end, decodedUpdates, spillDirectory, omittedColumnIds);
+            KeyEvidence evidence = reader.readTables(connection);
+            if (!reader.hasNewOmittedColumn) {
+                return evidence;
+            }
+            evidence.close();
+        }
+    }
+
+    private KeyEvidence readTables(Connection connection) throws SQLException {
         SchemaDiff diff =
                 SchemaDiff.between(start.definition().schema(), end.definition().schema());
         for (int table : end.listTables().stream().toArray()) {
             if (diff.getPreviousIndex(table) != SchemaDiff.ABSENT) {
-                reader.addTable(table, start.getTable(diff.getPreviousIndex(table)), end.getTable(table));
+                addTable(table, start.getTable(diff.getPreviousIndex(table)), end.getTable(table));
             }
         }
-        KeyEvidence evidence = new KeyEvidence(decodedUpdates, reader.migrations);
+        KeyEvidence evidence = new KeyEvidence(updates, migrations);
         try {
-            reader.readRecords(connection);
+            readRecords(connection);
             return evidence;
         } catch (SQLException | RuntimeException e) {
             evidence.close();
@@ -96,8 +120,9 @@ final class KeyEvidenceReader {
                         new RecordLayouts(previous, leaf, after.fingerprint().labels()));
             }
         });
-        MigrationColumns columns = new MigrationColumns(
-                before.table(), after.table(), findContinuedIds(before.table(), after.table(), leaves.values()));
+        Set<Integer> continuedIds = new HashSet<>(findContinuedIds(before.table(), after.table(), leaves.values()));
+        continuedIds.removeAll(omittedColumnIds.getOrDefault(after.table().id(), Set.of()));
+        MigrationColumns columns = new MigrationColumns(before.table(), after.table(), continuedIds);
         boolean isMigration = after.table().hasSyntheticKey()
                 ? !after.table().hasSameLayout(before.table())
                 : !columns.keepsKeyColumns() || hasRetypedKey(before, after);
@@ -177,9 +202,15 @@ final class KeyEvidenceReader {
         for (JournalTuple tuple = tuples.readTuple(); tuple != null; tuple = tuples.readTuple()) {
             LeafReader reader = requireNonNull(readersByRelation.get(tuple.relation()));
             for (RecordPack.Images images : tuple.splitPack()) {
-                addRecord(
-                        reader,
-                        images.isExact() ? reader.parser().parseRecord(images, tuple.batchIndex() > 1) : List.of());
+                List<Write> writes = images.kind() == RecordPack.Kind.DOUBTFUL
+                        ? List.of()
+                        : reader.parser().parseRecord(images, tuple.batchIndex() > 1);
+                if (images.kind() == RecordPack.Kind.PARTIAL && reader.migration() != null) {
+                    hasNewOmittedColumn |= omittedColumnIds
+                            .computeIfAbsent(reader.columns().table().id(), _ -> new HashSet<>())
+                            .addAll(reader.parser().listOmittedColumnIds(images));
+                }
+                addRecord(reader, writes);
             }
         }
         if (!Horizons.coversRange(

@@ -77,6 +77,23 @@ final class KeyRecordParser {
                 .toList();
     }
 
+    /** Returns the ids of the content columns, other than those of a key, that {@code images} of a partial record may omit. */
+    List<Integer> listOmittedColumnIds(RecordPack.Images images) {
+        List<@Nullable String> oldFields = splitFields(images.oldRow());
+        List<@Nullable String> newFields = splitFields(images.newRow());
+        List<Integer> keyIds = Stream.of(columns.getPreviousFormat(), columns.getFormat())
+                .flatMap(format -> format.columns().stream().map(Column::id))
+                .toList();
+        return layoutsByFieldCount.computeIfAbsent(oldFields.size(), this::listLayouts).stream()
+                .flatMap(layout -> IntStream.range(0, contentColumns.size())
+                        .filter(index -> oldFields.get(layout.content().get(index)) == null
+                                && newFields.get(layout.content().get(index)) == null)
+                        .mapToObj(contentColumns::get))
+                .filter(column -> !column.kind().isLong() && !keyIds.contains(column.id()))
+                .map(Column::id)
+                .toList();
+    }
+
     private List<@Nullable String> splitFields(@Nullable ByteBuffer record) {
         return record == null ? List.of() : fieldParser.splitFields(record);
     }

@@ -10,8 +10,8 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.ComparisonScanner;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.Closeable;
@@ -19,8 +19,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The order of records is not the order of versions: an application trigger that updates its row again is journaled
  * before the update that fired it. So each new image counts +1 and each old image -1. Intermediate versions cancel, which
  * leaves for each key at most the version before the batch (negative) and the version after it (positive).
+ * Where records omit unchanged values, a {@link ColumnReducer} does that for each column.
  *
  * <p>Past the memory limit, further records go to a {@link RecordLog}. The counts and the images of the keys with several records
  * are partitioned into files by key, and each file is then reduced by itself, several at a time. Not thread-safe.
@@ -42,20 +46,25 @@ final class NetChange implements Closeable {
     private static final int KEY_RANGE_BITS = 12;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
-    /** Added to the count of an old image whose record frees its key. The lowest byte of the sum stays the net count. */
-    private static final int FREED_KEY_COUNT = 1 << Byte.SIZE;
+    /** Added to the count of an old image whose record frees its key. The lower half of the sum stays the net count. */
+    private static final long FREED_KEY_COUNT = 1L << Integer.SIZE;
 
     private final List<Table> tables;
     private final Path spillDirectory;
     private final long memoryLimit;
     private final int depth;
-    private final Object2IntLinkedOpenHashMap<TableBytes> counts = new Object2IntLinkedOpenHashMap<>();
+
+    /** The tables that have a partial record in the batch. All partitions share it. */
+    private final Set<Integer> partialTables;
+
+    private final Object2LongLinkedOpenHashMap<TableBytes> counts = new Object2LongLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<RowReader> readers = new Int2ObjectOpenHashMap<>();
     private final List<SpillFile> partitions = new ArrayList<>();
     /** The keys that a record has freed, and that have a row again. */
     private final List<TableBytes> reusedKeys = new ArrayList<>();
 
     private final List<TableBytes> upsertedImages = new ArrayList<>();
+    private final List<TablePatch> patches = new ArrayList<>();
     private final List<TableBytes> deletedKeys = new ArrayList<>();
     private final List<MultisetChange> multisetChanges = new ArrayList<>();
     private long memoryBytes;
@@ -67,11 +76,14 @@ final class NetChange implements Closeable {
     @SuppressWarnings("ArrayRecordComponent")
     private record MultisetChange(int table, byte[] bytes, int count) {}
 
+    private record TablePatch(int table, ColumnReducer.Patch patch) {}
+
     NetChange(List<Table> tables, Path spillDirectory, long memoryLimit) {
-        this(tables, spillDirectory, memoryLimit, 0);
+        this(tables, spillDirectory, memoryLimit, 0, ConcurrentHashMap.newKeySet());
     }
 
-    private NetChange(List<Table> tables, Path spillDirectory, long memoryLimit, int depth) {
+    private NetChange(List<Table> tables, Path spillDirectory, long memoryLimit, int depth, Set<Integer> partialTables) {
+        this.partialTables = partialTables;
         this.tables = tables;
         this.spillDirectory = spillDirectory;
         this.memoryLimit = memoryLimit;
@@ -84,6 +96,11 @@ final class NetChange implements Closeable {
      * @param order the position of the records in the journal, which affects only speed
      */
     void addRecords(long order, List<RecordDecoder.ChangeRecord> records) throws IOException {
+        for (RecordDecoder.ChangeRecord record : records) {
+            if (record.isPartial()) {
+                partialTables.add(record.leaf());
+            }
+        }
         int index = 0;
         for (; index < records.size() && recordLog == null; index++) {
             RecordDecoder.ChangeRecord record = records.get(index);
@@ -100,12 +117,12 @@ final class NetChange implements Closeable {
         }
     }
 
-    private int getOldImageCount(RecordDecoder.ChangeRecord record) {
+    private long getOldImageCount(RecordDecoder.ChangeRecord record) {
         return record.freesKey() && !tables.get(record.leaf()).hasSyntheticKey() ? FREED_KEY_COUNT - 1 : -1;
     }
 
     /** Adds an entry of a {@link SpillFile}. */
-    void addImage(int table, byte[] image, int count) throws IOException {
+    void addImage(int table, byte[] image, long count) throws IOException {
         if (isSpilled()) {
             spillEntry(table, image, count);
         } else {
@@ -114,13 +131,13 @@ final class NetChange implements Closeable {
         }
     }
 
-    private void countImage(int table, byte[] image, int count) {
+    private void countImage(int table, byte[] image, long count) {
         TableBytes row = new TableBytes(table, image);
-        int previousCount = counts.addTo(row, count);
+        long previousCount = counts.addTo(row, count);
         if (previousCount == 0) {
             memoryBytes += image.length + ENTRY_OVERHEAD_BYTES;
         } else if (previousCount + count == 0) {
-            counts.removeInt(row);
+            counts.removeLong(row);
             memoryBytes -= image.length + ENTRY_OVERHEAD_BYTES;
         }
     }
@@ -167,6 +184,10 @@ final class NetChange implements Closeable {
         for (TableBytes image : upsertedImages) {
             LeafRelation relation = relations.get(image.table);
             sink.upsertRow(relation.table(), relation.getPartition(), image.bytes);
+        }
+        for (TablePatch change : patches) {
+            LeafRelation relation = relations.get(change.table);
+            sink.patchRow(relation.table(), relation.getPartition(), change.patch.image(), change.patch.keptColumns());
         }
         emitDeletes(deletedKeys, sink, relations);
         for (MultisetChange change : multisetChanges) {
@@ -219,7 +240,7 @@ final class NetChange implements Closeable {
     }
 
     private NetChange reducePartition(SpillFile partition) throws IOException {
-        NetChange reduced = new NetChange(tables, spillDirectory, memoryLimit, depth + 1);
+        NetChange reduced = new NetChange(tables, spillDirectory, memoryLimit, depth + 1, partialTables);
         try (partition) {
             reduced.counts.ensureCapacity(
                     (int) Math.min(partition.getEntryCount(), memoryLimit / ENTRY_OVERHEAD_BYTES));
@@ -241,24 +262,37 @@ final class NetChange implements Closeable {
         Set<TableBytes> upsertedKeys = new ObjectOpenHashSet<>(counts.size());
         List<TableBytes> oldKeys = new ArrayList<>();
         Set<TableBytes> freedKeys = new ObjectLinkedOpenHashSet<>(0);
-        counts.object2IntEntrySet().fastForEach(entry -> {
+        Map<TableBytes, ColumnReducer> reducersByKey = new LinkedHashMap<>(0);
+        counts.object2LongEntrySet().fastForEach(entry -> {
             TableBytes row = entry.getKey();
+            int netCount = (int) entry.getLongValue();
 
             if (tables.get(row.table).hasSyntheticKey()) {
                 multisetChanges.add(new MultisetChange(
-                        row.table, entry.getIntValue() > 0 ? row.bytes : extractKey(row).bytes, entry.getIntValue()));
+                        row.table, netCount > 0 ? row.bytes : extractKey(row).bytes, netCount));
                 return;
             }
             TableBytes key = extractKey(row);
-            byte netCount = (byte) entry.getIntValue();
-            if (netCount != entry.getIntValue()) {
+            if (netCount != entry.getLongValue()) {
                 freedKeys.add(key);
             }
-            if (netCount > 0) {
+            if (!partialTables.isEmpty() && partialTables.contains(row.table)) {
+                reducersByKey.computeIfAbsent(key, _ -> new ColumnReducer(tables.get(row.table))).addImage(row.bytes, netCount);
+            } else if (netCount > 0) {
                 upsertedKeys.add(key);
                 upsertedImages.add(row);
             } else if (netCount < 0) {
                 oldKeys.add(key);
+            }
+        });
+        reducersByKey.forEach((key, reducer) -> {
+            if (reducer.isDeleted()) {
+                oldKeys.add(key);
+            } else {
+                reducer.computePatch().ifPresent(patch -> {
+                    upsertedKeys.add(key);
+                    patches.add(new TablePatch(key.table, patch));
+                });
             }
         });
         freedKeys.stream().filter(upsertedKeys::contains).forEach(reusedKeys::add);
@@ -278,9 +312,9 @@ final class NetChange implements Closeable {
         if (depth == 0) {
             recordLog = new RecordLog(tables, spillDirectory, memoryLimit, this::partitionImages);
         }
-        for (Object2IntMap.Entry<TableBytes> entry : counts.object2IntEntrySet()) {
+        for (Object2LongMap.Entry<TableBytes> entry : counts.object2LongEntrySet()) {
             TableBytes row = entry.getKey();
-            spillEntry(row.table, row.bytes, entry.getIntValue());
+            spillEntry(row.table, row.bytes, entry.getLongValue());
             if (recordLog != null) {
                 recordLog.addReducedKey(row.table, wrapImage(readers, row.table, row.bytes));
             }
@@ -288,7 +322,7 @@ final class NetChange implements Closeable {
         counts.clear();
     }
 
-    private void spillEntry(int table, byte[] image, int count) throws IOException {
+    private void spillEntry(int table, byte[] image, long count) throws IOException {
         partitions
                 .get(computePartition(tables.get(table), wrapImage(readers, table, image)))
                 .appendEntry(table, image, count);

@@ -40,9 +40,15 @@ public final class RecordDecoder {
      *
      * @param leaf an index into {@link #getRelations}
      * @param freesKey whether the record deletes the row of {@code oldImage}, or gives it another key
+     * @param isPartial whether a column that is NULL in both images has any value, which is the same in both
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record ChangeRecord(int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage, boolean freesKey) {}
+    record ChangeRecord(
+            int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage, boolean freesKey, boolean isPartial) {
+        ChangeRecord(int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage, boolean freesKey) {
+            this(leaf, oldImage, newImage, freesKey, false);
+        }
+    }
 
     /** Creates a decoder that omits the records of all relations but the keys of {@code layouts}. */
     RecordDecoder(Definition definition, Map<LeafRelation, RecordLayouts> layouts) {
@@ -107,7 +113,7 @@ public final class RecordDecoder {
             for (RecordPack.Images images : tuple.splitPack()) {
                 if (images.oldRow() == null && images.newRow() == null) {
                     reads.requireCopy(relations.get(leaf), "one of its rows could not be journaled");
-                } else if (images.isExact()) {
+                } else if (images.kind() != RecordPack.Kind.DOUBTFUL) {
                     records.add(decodeRecord(leaf, images, tuple.xid(), reads, keyUpdates));
                 } else {
                     requireRead(leaf, images.oldRow(), tuple.xid(), reads);
@@ -124,7 +130,15 @@ public final class RecordDecoder {
         byte[] newImage = decodeImage(leaf, images.newRow(), xid, reads);
         boolean freesKey = images.newRow() == null
                 || (oldImage != null && newImage != null && addKeyUpdate(leaf, oldImage, newImage, keyUpdates));
-        return new ChangeRecord(leaf, oldImage, newImage, freesKey);
+        boolean isPartial = images.kind() == RecordPack.Kind.PARTIAL;
+        if (isPartial
+                && (freesKey || schema.getTable(relations.get(leaf).table()).hasSyntheticKey())) {
+            // The trigger knew another key.
+            requireRead(leaf, images.oldRow(), xid, reads);
+            requireRead(leaf, images.newRow(), xid, reads);
+            return new ChangeRecord(leaf, null, null, false);
+        }
+        return new ChangeRecord(leaf, oldImage, newImage, freesKey, isPartial);
     }
 
     /** Returns whether the update changes the key. */

@@ -94,6 +94,10 @@ final class RecordLog implements AutoCloseable {
                 reduced.add(record);
                 continue;
             }
+            if (record.isPartial()) {
+                reduced.add(record);
+                continue;
+            }
             (record.newImage() == null ? deletes : upserts).addRecord(record, hashes.getLong(hashes.size() - 1));
         }
         upserts.storeBlock();

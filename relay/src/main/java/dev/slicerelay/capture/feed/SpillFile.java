@@ -26,7 +26,7 @@ final class SpillFile implements Closeable {
         private final ByteWriter output = new ByteWriter();
         private int entryCount;
 
-        void addEntry(int table, byte[] image, int count) {
+        void addEntry(int table, byte[] image, long count) {
             writeEntry(output, table, image, count);
             entryCount++;
         }
@@ -46,7 +46,7 @@ final class SpillFile implements Closeable {
         return byteCount;
     }
 
-    void appendEntry(int table, byte[] image, int count) throws IOException {
+    void appendEntry(int table, byte[] image, long count) throws IOException {
         writeEntry(block, table, image, count);
         finishEntries(1);
     }
@@ -56,9 +56,10 @@ final class SpillFile implements Closeable {
         finishEntries(entries.entryCount);
     }
 
-    private static void writeEntry(ByteWriter output, int table, byte[] image, int count) {
-        output.writeFixedLong((long) count << Integer.SIZE | table);
+    private static void writeEntry(ByteWriter output, int table, byte[] image, long count) {
+        output.writeVarint(table);
         output.writeBytes(image);
+        output.writeSigned(count);
     }
 
     private void finishEntries(int addedCount) throws IOException {
@@ -85,8 +86,7 @@ final class SpillFile implements Closeable {
             input.readFully(bytes);
             ByteReader entries = new ByteReader(bytes);
             while (entries.hasRemaining()) {
-                long header = entries.readFixedLong();
-                target.addImage((int) header, entries.readBytes(), (int) (header >> Integer.SIZE));
+                target.addImage((int) entries.readVarint(), entries.readBytes(), entries.readSigned());
             }
         }
     }

@@ -26,6 +26,7 @@ final class StagedChanges implements RowSink, TableCopier.BlockConsumer, AutoClo
 
     private enum Operation {
         UPSERT,
+        PATCH,
         DELETE,
         REPLACE
     }
@@ -38,6 +39,14 @@ final class StagedChanges implements RowSink, TableCopier.BlockConsumer, AutoClo
     @Override
     public void upsertRow(int table, int partition, byte[] image) {
         addChange(Operation.UPSERT, table, partition, image);
+    }
+
+    @Override
+    public void patchRow(int table, int partition, byte[] image, BitSet keptColumns) {
+        ByteWriter encoded = new ByteWriter();
+        encoded.writeBytes(image);
+        encoded.writeBytes(keptColumns.toByteArray());
+        addChange(Operation.PATCH, table, partition, encoded.toByteArray());
     }
 
     @Override
@@ -105,6 +114,10 @@ final class StagedChanges implements RowSink, TableCopier.BlockConsumer, AutoClo
         }
         switch (operation) {
             case UPSERT -> sink.upsertRow(table, partition, bytes);
+            case PATCH -> {
+                ByteReader patch = new ByteReader(bytes);
+                sink.patchRow(table, partition, patch.readBytes(), BitSet.valueOf(patch.readBytes()));
+            }
             case DELETE -> sink.deleteRow(table, partition, bytes);
             case REPLACE -> {
                 ByteReader partitions = new ByteReader(bytes);

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -163,6 +164,11 @@ public final class BulkTransactionBenchmark implements RowSink {
     @Override
     public void upsertDistinctRows(int table, int partition, List<byte[]> images) {
         store.upsertDistinctRows(table, partition, images);
+    }
+
+    @Override
+    public void patchRow(int table, int partition, byte[] image, BitSet keptColumns) {
+        throw new UnsupportedOperationException("the benchmark has no large values");
     }
 
     @Override

@@ -91,7 +91,7 @@ class KeyRecordParserTest {
     }
 
     private List<Write> parseInsert(byte[] record, boolean isFinal) {
-        return parser.parseRecord(new RecordPack.Images(null, ByteBuffer.wrap(record), true), isFinal);
+        return parser.parseRecord(new RecordPack.Images(null, ByteBuffer.wrap(record), RecordPack.Kind.WHOLE), isFinal);
     }
 
     private String generateText() {
