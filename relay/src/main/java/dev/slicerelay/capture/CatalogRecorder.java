@@ -31,13 +31,25 @@ public final class CatalogRecorder {
     public record CompiledCatalog(long checksum, Definitions definitions) {
         public boolean isCurrent(Connection connection) throws SQLException {
             return CatalogState.findCurrentState(connection, checksum)
-                    .filter(state ->
-                            state.definitionId() == definitions.active().id()
-                                    && Optional.ofNullable(state.pending())
-                                            .map(CatalogState::definitionId)
-                                            .equals(Optional.ofNullable(definitions.pending())
-                                                    .map(Definition::id)))
+                    .filter(this::hasDefinitionsOf)
                     .isPresent();
+        }
+
+        /** Returns whether {@code state}, which has the id {@code stateId}, was stored for this catalog. */
+        boolean isCatalogOf(Connection connection, long stateId, CatalogState state) throws SQLException {
+            return hasDefinitionsOf(state)
+                    && Sql.queryLong(
+                                    connection,
+                                    Sql.getResource(CatalogRecorder.class, "read-state-checksum.sql"),
+                                    stateId)
+                            == checksum;
+        }
+
+        private boolean hasDefinitionsOf(CatalogState state) {
+            return state.definitionId() == definitions.active().id()
+                    && Optional.ofNullable(state.pending())
+                            .map(CatalogState::definitionId)
+                            .equals(Optional.ofNullable(definitions.pending()).map(Definition::id));
         }
     }
 

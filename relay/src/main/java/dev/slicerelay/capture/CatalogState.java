@@ -34,6 +34,9 @@ public record CatalogState(
         @Nullable CatalogState pending) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
+    /** Each change of the catalog reads its state several times, and one with thousands of partitions takes 30 ms to parse. */
+    private static volatile Map.@Nullable Entry<String, CatalogState> lastParsed;
+
     public CatalogState {
         // Absent from the states of source schema 3.
         tablesAwaitingInit = requireNonNullElse(tablesAwaitingInit, List.of());
@@ -67,15 +70,25 @@ public record CatalogState(
     }
 
     private static CatalogState parseJson(String json) {
+        Map.Entry<String, CatalogState> cached = lastParsed;
+        if (cached != null && cached.getKey().equals(json)) {
+            return cached.getValue();
+        }
         try {
-            return MAPPER.readValue(json, CatalogState.class);
+            CatalogState state = MAPPER.readValue(json, CatalogState.class);
+            lastParsed = Map.entry(json, state);
+            return state;
         } catch (JsonProcessingException e) {
             throw new MalformedDataException("a row of slicerelay.catalog_state is malformed", e);
         }
     }
 
     String formatJson() {
-        return MAPPER.valueToTree(this).toString();
+        try {
+            return MAPPER.writeValueAsString(this);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException("cannot format a catalog state", e);
+        }
     }
 
     /** Returns the fingerprints of the active and the pending tables, by object id. */

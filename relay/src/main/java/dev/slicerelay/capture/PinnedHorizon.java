@@ -38,14 +38,21 @@ public final class PinnedHorizon {
     private FeedPoint point;
     private @Nullable String importStatement;
 
-    private PinnedHorizon(Source source, Connection connection, LockWatchdog watchdog, Horizon horizon)
+    private PinnedHorizon(
+            Source source,
+            Connection connection,
+            LockWatchdog watchdog,
+            Horizon horizon,
+            CatalogRecorder.@Nullable CompiledCatalog compiled)
             throws SQLException {
         this.watchdog = watchdog;
         this.connection = connection;
         this.source = source;
         CatalogState state =
                 CatalogState.findState(connection, horizon.catalogStateId()).orElseThrow();
-        definitions = Compilations.compileRules(connection).getDefinitions();
+        definitions = compiled != null && compiled.isCatalogOf(connection, horizon.catalogStateId(), state)
+                ? compiled.definitions()
+                : Compilations.compileRules(connection).getDefinitions();
         point = new FeedPoint(horizon, definitions.active(), state);
         if (definitions.active().id() != state.definitionId()) {
             throw new ConfigurationException("another release of slicerelay compiled the installed rules differently;"
@@ -82,6 +89,7 @@ public final class PinnedHorizon {
                 Horizons.COMMAND_RETRY_LIMIT,
                 LockWatchdog.DEFAULT_WAIT_LIMIT,
                 (snapshot, writer) -> lockAllTables(source, snapshot, writer),
+                null,
                 pinned -> {
                     pinned.connection.setNetworkTimeout(Runnable::run, 0);
                     return reader.readHorizon(pinned);
@@ -108,13 +116,19 @@ public final class PinnedHorizon {
         }
     }
 
+    /** {@code compiled} saves a compilation if the horizon has its catalog. */
     public static <T> T runPinned(
-            Source source, RetryLimit retryLimit, Duration waitLimit, Locker locker, Reader<T> reader)
+            Source source,
+            RetryLimit retryLimit,
+            Duration waitLimit,
+            Locker locker,
+            CatalogRecorder.@Nullable CompiledCatalog compiled,
+            Reader<T> reader)
             throws SQLException {
         Connection snapshot = CaptureConnections.openSnapshotConnection(source);
         return LockWatchdog.runWatched(source, snapshot, waitLimit, watchdog -> {
             try {
-                return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryLimit, locker));
+                return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryLimit, locker, compiled));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -122,7 +136,12 @@ public final class PinnedHorizon {
     }
 
     private static PinnedHorizon pinHorizon(
-            Source source, Connection snapshot, LockWatchdog watchdog, RetryLimit retryLimit, Locker locker)
+            Source source,
+            Connection snapshot,
+            LockWatchdog watchdog,
+            RetryLimit retryLimit,
+            Locker locker,
+            CatalogRecorder.@Nullable CompiledCatalog compiled)
             throws SQLException {
         try (Connection writer = source.openConnection()) {
             Installation.readRules(writer);
@@ -135,7 +154,11 @@ public final class PinnedHorizon {
                     // A feed delivers nothing meanwhile, and a retry would lose its position in a lock's queue.
                     boolean reservesNumber = stateId.isEmpty() || failureCount >= FAILURES_BEFORE_RESERVATION;
                     return new PinnedHorizon(
-                            source, snapshot, watchdog, appendSnapshot(snapshot, writer, stateId, reservesNumber));
+                            source,
+                            snapshot,
+                            watchdog,
+                            appendSnapshot(snapshot, writer, stateId, reservesNumber),
+                            compiled);
                 } catch (SQLException e) {
                     if (Retries.isConflict(e)) {
                         snapshot.rollback();

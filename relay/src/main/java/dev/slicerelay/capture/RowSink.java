@@ -1,7 +1,7 @@
 package dev.slicerelay.capture;
 
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 
 /**

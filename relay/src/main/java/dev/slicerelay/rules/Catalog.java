@@ -8,15 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The source's relations that a {@link CatalogScope} reaches, in one snapshot.
  *
  * @param id identifies the cluster and the database, within which object ids are stable
  * @param tables by id, in name order. Ids are object ids and attribute numbers until {@link Identities} replaces them.
- * @param allNames those of all relations of the source
+ * @param allNames reads those of all relations of the source, while the snapshot is open
  */
-record Catalog(long id, Map<Long, SourceTable> tables, List<TableIdentity.QualifiedName> allNames) {
+record Catalog(long id, Map<Long, SourceTable> tables, Supplier<List<TableIdentity.QualifiedName>> allNames) {
     Catalog withTables(Map<Long, SourceTable> newTables) {
         return new Catalog(id, newTables, allNames);
     }

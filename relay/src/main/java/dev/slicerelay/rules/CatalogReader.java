@@ -91,10 +91,7 @@ final class CatalogReader {
     private static Catalog readCatalog(Connection connection, CatalogScope scope, int maxWholeCatalogRelations)
             throws SQLException {
         // Names are matched here, because the source's case folding depends on its locale.
-        List<Map.Entry<Long, QualifiedName>> names = Sql.queryRows(
-                connection,
-                Sql.getResource(CatalogReader.class, "read-relation-names.sql"),
-                row -> Map.entry(row.getLong(1), new QualifiedName(row.getString(2), row.getString(3))));
+        List<Map.Entry<Long, QualifiedName>> names = readNames(connection, scope, maxWholeCatalogRelations > 0);
         long[] startIds = names.stream()
                 .filter(entry -> (names.size() <= maxWholeCatalogRelations
                                 && !entry.getValue().equals(WriteBinder.RECEIPTS))
@@ -104,10 +101,31 @@ final class CatalogReader {
         return new Catalog(
                 CatalogIds.readCatalogId(connection),
                 new CatalogReader(connection, startIds).readTables(),
-                names.stream()
-                        .map(Map.Entry::getValue)
-                        .filter(name -> !name.equals(WriteBinder.RECEIPTS))
-                        .toList());
+                () -> readAllNames(connection, scope));
+    }
+
+    /** They serve only as suggestions in an error message, which a failure here must not replace. */
+    private static List<QualifiedName> readAllNames(Connection connection, CatalogScope scope) {
+        try {
+            return readNames(connection, scope, true).stream()
+                    .map(Map.Entry::getValue)
+                    .filter(name -> !name.equals(WriteBinder.RECEIPTS))
+                    .toList();
+        } catch (SQLException _) {
+            return List.of();
+        }
+    }
+
+    /** Returns the names of all relations, or of a superset of {@code scope}. */
+    private static List<Map.Entry<Long, QualifiedName>> readNames(
+            Connection connection, CatalogScope scope, boolean readsAll) throws SQLException {
+        return Sql.queryRows(
+                connection,
+                Sql.getResource(CatalogReader.class, "read-relation-names.sql"),
+                row -> Map.entry(row.getLong(1), new QualifiedName(row.getString(2), row.getString(3))),
+                readsAll,
+                scope.listRelationIds(),
+                scope.listAsciiNames());
     }
 
     private Map<Long, SourceTable> readTables() throws SQLException {

@@ -6,6 +6,8 @@ import dev.slicerelay.rules.TableIdentity.QualifiedName;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +71,24 @@ final class CatalogScope {
         CatalogScope scope = new CatalogScope();
         schema.tables().forEach(table -> scope.names.add(table.getDisplayName()));
         return scope;
+    }
+
+    long[] listRelationIds() {
+        return relationIds.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** Returns, in lower case, each ASCII name that a relation in this scope can have within its schema. Either name may have a dot. */
+    String[] listAsciiNames() {
+        return names.stream()
+                .map(name -> name.codePoints()
+                        .mapToObj(character ->
+                                Character.toString(Character.toLowerCase(Character.toUpperCase(character))))
+                        .collect(Collectors.joining()))
+                .flatMap(name -> IntStream.range(0, name.length())
+                        .filter(index -> index == 0 || name.charAt(index - 1) == '.')
+                        .mapToObj(name::substring))
+                .filter(name -> name.chars().allMatch(character -> character >= ' ' && character <= '~'))
+                .toArray(String[]::new);
     }
 
     boolean containsRelation(long relationId, QualifiedName name) {

@@ -65,7 +65,7 @@ final class NameResolver {
                         name,
                         "table \"" + name.text() + "\" does not exist",
                         findBoundTable(name).map(SourceTable::getDisplayName),
-                        catalog.allNames().stream().map(TableIdentity.QualifiedName::formatDisplayName)));
+                        catalog.allNames().get().stream().map(TableIdentity.QualifiedName::formatDisplayName)));
     }
 
     SourceColumn resolveColumn(Name tableName, Name name) {

@@ -1,11 +1,15 @@
--- The triggers that call a function of slicerelay. operation is '' for a row trigger, and NULL for one that no longer records anything.
-CREATE OR REPLACE VIEW slicerelay.own_trigger AS
-    SELECT t.oid AS id, tgrelid AS relation, tgname AS name, substring(proname, '^capture_([a-z]*)') AS operation,
-        substring(proname, '[0-9]$')::integer AS level, tgenabled AS firing_mode, tgparentid <> 0 AS cloned, t.oid || '/' || t.xmin AS version
-    FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+-- The trigger functions. operation is '' for one of a row trigger, and NULL for the one that records nothing.
+CREATE OR REPLACE VIEW slicerelay.own_function AS
+    SELECT oid AS id, substring(proname, '^capture_([a-z]*)') AS operation, substring(proname, '[0-9]$')::integer AS level
+    FROM pg_proc
     WHERE proname = ANY ('{capture_1, capture_2, capture_3, capture_insert_1, capture_insert_2, capture_update_1, capture_update_2,
             capture_delete_1, capture_delete_2, ignore_statement}')
         AND pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'slicerelay');
+
+CREATE OR REPLACE VIEW slicerelay.own_trigger AS
+    SELECT t.oid AS id, tgrelid AS relation, tgname AS name, operation, level, tgenabled AS firing_mode, tgparentid <> 0 AS cloned,
+        t.oid || '/' || t.xmin AS version
+    FROM pg_trigger t JOIN slicerelay.own_function f ON f.id = tgfoid;
 
 -- Whether a relation's statement triggers see every change outside replica sessions. A statement on a parent fires none of them, and
 -- earlier minor versions of PostgreSQL omit rows of MERGE from transition tables.
@@ -73,15 +77,23 @@ CREATE OR REPLACE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS intege
 $$;
 
 -- A relation has several triggers after a restore, or if it was captured before it became a partition. Until the surplus ones are
--- dropped, all must write equal records.
+-- dropped, all must write equal records. A partition must have no statement trigger, so its triggers need no more than one scan.
 CREATE OR REPLACE FUNCTION slicerelay.has_trigger(root oid, required_level integer) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT bool_and(EXISTS (
-        SELECT FROM slicerelay.capture_trigger
-        WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay')
-        AND NOT EXISTS (
-            SELECT FROM slicerelay.capture_trigger
-            WHERE relation = id AND (id <> root OR NOT cloned) AND (NOT enabled OR level < required_level)))
-    FROM slicerelay.list_relations(root) id
+    WITH tree AS MATERIALIZED (
+        SELECT ARRAY(SELECT slicerelay.list_relations(root)) AS ids
+    ), own_function AS MATERIALIZED (
+        SELECT id, operation = '' AND level >= required_level AS suffices FROM slicerelay.own_function WHERE operation IS NOT NULL
+    ), trigger AS (
+        SELECT relation, name, enabled AND level >= required_level AS suffices, cloned AS is_optional
+        FROM slicerelay.capture_trigger WHERE relation = root
+        UNION ALL SELECT tgrelid, tgname, tgenabled = 'A' AND tgfoid = ANY (ARRAY(SELECT id FROM own_function WHERE suffices)), false
+        FROM tree, unnest(ids) id, LATERAL (
+            SELECT * FROM pg_trigger WHERE tgrelid = id AND tgfoid = ANY (ARRAY(SELECT id FROM own_function)) OFFSET 0
+        ) t WHERE id <> root
+    )
+    SELECT count(DISTINCT relation) FILTER (WHERE suffices AND name >= 'slicerelay') = (SELECT cardinality(ids) FROM tree)
+        AND bool_and(suffices OR is_optional)
+    FROM trigger
 $$;
 
 -- Whether a table is to have statement triggers. Transition tables lack virtual columns, and do not show which partition or child has a row.

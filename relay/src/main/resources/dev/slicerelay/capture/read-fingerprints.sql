@@ -15,14 +15,23 @@ WITH RECURSIVE root AS (
             ELSE 'UNVERIFIABLE' END AS text_form,
         slicerelay.has_fixed_text(type_id) AS has_fixed_text
     FROM (SELECT DISTINCT type_id FROM domain_base) used JOIN pg_type t ON t.oid = type_id AND typtype <> 'd'
+), own_function AS MATERIALIZED (
+    SELECT array_agg(oid) FILTER (WHERE proname ~ '^capture_[0-9]') AS row_ids,
+        array_agg(oid) FILTER (WHERE proname ~ '1$') AS level_1_ids, array_agg(oid) FILTER (WHERE proname ~ 'insert') AS statement_ids
+    FROM pg_proc WHERE proname IN ('capture_1', 'capture_2', 'capture_3', 'capture_insert_1', 'capture_insert_2')
+        AND pronamespace = 'slicerelay'::regnamespace
 ), leaf AS MATERIALIZED (
-    SELECT root_id, c.oid AS id, relfilenode, relnatts, (
+    -- Only a table with statement triggers needs the view, which would take longer than the rest for thousands of partitions.
+    SELECT root_id, c.oid AS id, relfilenode, relnatts, uses_writer_settings, has_statement_triggers, CASE WHEN has_statement_triggers THEN (
         SELECT string_agg(coalesce(original_version, version), ',' ORDER BY name)
         FROM slicerelay.capture_trigger LEFT JOIN slicerelay.replaced_trigger USING (version) WHERE relation = c.oid
-    ) AS trigger_version, EXISTS (SELECT FROM slicerelay.capture_trigger WHERE relation = c.oid AND level = 1) AS uses_writer_settings,
-        NOT relispartition AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname >= 'slicerelay' AND tgnewtable IS NOT NULL
-            AND tgfoid IN (SELECT oid FROM pg_proc WHERE proname IN ('capture_insert_1', 'capture_insert_2'))) AS has_statement_triggers
-    FROM root, slicerelay.list_relations(root_id) id JOIN pg_class c ON c.oid = id AND c.relkind = 'r'
+    ) ELSE array_to_string(row_versions, ',') END AS trigger_version
+    FROM own_function, root, slicerelay.list_relations(root_id) id, LATERAL (SELECT * FROM pg_class WHERE oid = id AND relkind = 'r' OFFSET 0) c, LATERAL (
+        SELECT bool_or(tgfoid = ANY (level_1_ids)) AS uses_writer_settings, bool_or(tgfoid = ANY (statement_ids)) AS has_statement_triggers,
+            array_agg(coalesce((SELECT original_version FROM slicerelay.replaced_trigger WHERE version = t.oid || '/' || t.xmin),
+                t.oid || '/' || t.xmin) ORDER BY tgname) FILTER (WHERE tgfoid = ANY (row_ids)) AS row_versions
+        FROM pg_trigger t WHERE tgrelid = c.oid AND tgfoid = ANY (row_ids || statement_ids)
+    ) triggers
 )
 SELECT leaf.root_id, id, relfilenode, trigger_version, relnatts, attnum, number, base_type.type_id, a.xmin::text::bigint AS version,
     CASE WHEN uses_writer_settings AND NOT has_fixed_text THEN 'WRITER_DEPENDENT' ELSE text_form END AS text_form,
@@ -31,6 +40,6 @@ SELECT leaf.root_id, id, relfilenode, trigger_version, relnatts, attnum, number,
         concat(a.*, (SELECT oid FROM pg_attrdef WHERE adrelid = id AND adnum = attnum)), 0) END AS definition_hash,
     -- No initial value is as long as this prefix.
     left(array_to_string(attmissingval, ''), 1001) AS missing_value
-FROM leaf JOIN pg_attribute a ON attrelid = id
+FROM leaf JOIN pg_attribute a ON attrelid = id AND attnum > 0
 JOIN domain_base ON domain_base.root_id = leaf.root_id AND name = attname JOIN base_type ON base_id = domain_base.type_id
 ORDER BY id, attnum

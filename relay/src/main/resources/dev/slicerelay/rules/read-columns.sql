@@ -7,8 +7,7 @@ WITH RECURSIVE root AS MATERIALIZED (
     WHERE a.attrelid = ANY (ARRAY(SELECT oid FROM root)) AND a.attnum > 0 AND NOT a.attisdropped
     UNION ALL
     SELECT r.table_id, r.number, t.typbasetype, t.typtypmod
-    FROM resolved r
-    JOIN pg_type t ON t.oid = r.type_id AND t.typtype = 'd'
+    FROM resolved r, LATERAL (SELECT * FROM pg_type WHERE oid = r.type_id AND typtype = 'd' OFFSET 0) t
 ), partition(root_id, id) AS (
     SELECT oid, oid FROM root WHERE relkind = 'p'
     UNION ALL SELECT root_id, inhrelid FROM partition JOIN pg_inherits ON inhparent = id
@@ -18,7 +17,7 @@ WITH RECURSIVE root AS MATERIALIZED (
 ), part(type_id, part_id) AS (
     SELECT DISTINCT type_id, type_id FROM resolved
     UNION
-    SELECT type_id, next.id FROM part JOIN pg_type t ON t.oid = part_id, LATERAL (
+    SELECT type_id, next.id FROM part, LATERAL (SELECT * FROM pg_type WHERE oid = part_id OFFSET 0) t, LATERAL (
         SELECT t.typbasetype UNION ALL SELECT t.typelem
         UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
         UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
@@ -26,7 +25,7 @@ WITH RECURSIVE root AS MATERIALIZED (
     WHERE next.id <> 0
 ), special_type(id, part_name) AS MATERIALIZED (
     -- The types that are or contain each SourceType.Part.
-    SELECT type_id, part_name FROM part JOIN pg_type t ON t.oid = part_id, LATERAL (
+    SELECT type_id, part_name FROM part, LATERAL (SELECT * FROM pg_type WHERE oid = part_id OFFSET 0) t, LATERAL (
         SELECT 'OBJECT_NAME' WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem$)'
         UNION ALL SELECT 'LARGE_OBJECT' WHERE typname = 'lo' AND typbasetype = 'oid'::regtype
         UNION ALL SELECT 'MONEY' WHERE t.oid = 'money'::regtype
@@ -52,8 +51,8 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
            ELSE ARRAY[]::text[]
        END AS enum_labels,
        -- From PostgreSQL 18, attnotnull is also set for a NOT VALID constraint.
-       a.attnotnull AND (a.attrelid, a.attnum) NOT IN (
-           SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0
+       a.attnotnull AND NOT EXISTS (
+           SELECT FROM pg_constraint WHERE conrelid = a.attrelid AND conkey[1] = a.attnum AND contype = 'n' AND NOT convalidated OFFSET 0
        ) AS not_null,
        -- The value that ADD COLUMN gave the existing rows, which a partitioned table stores in its partitions.
        -- The text of other types depends on catalog rows outside the snapshot. So does a label, but its renaming causes a copy.
@@ -73,7 +72,7 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
     ) AS is_partition_key,
     a.attcollation
 FROM resolved r
-JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
+CROSS JOIN LATERAL (SELECT * FROM pg_type WHERE oid = r.type_id AND typtype <> 'd' OFFSET 0) t
 JOIN pg_attribute a ON a.attrelid = r.table_id AND a.attnum = r.number
 LEFT JOIN partition_value p ON p.root_id = r.table_id AND p.attname = a.attname
 ORDER BY r.table_id, r.number

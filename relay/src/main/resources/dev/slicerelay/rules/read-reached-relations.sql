@@ -14,7 +14,9 @@ WITH RECURSIVE reached(id) AS (
 )
 SELECT id FROM reached
 -- FollowedKeys withholds a new referencing column only if no table references it in turn.
-UNION SELECT conrelid FROM pg_constraint
-JOIN referencing_column ON confrelid = table_id AND number = ANY (confkey)
-WHERE contype = 'f' AND conparentid = 0
-    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisprimary AND number = ANY (indkey))
+UNION SELECT conrelid FROM referencing_column, LATERAL (
+    SELECT conrelid FROM pg_depend JOIN pg_constraint k ON k.oid = objid
+    WHERE refclassid = 'pg_class'::regclass AND refobjid = table_id AND refobjsubid = number AND classid = 'pg_constraint'::regclass
+        AND confrelid = table_id AND number = ANY (confkey) AND contype = 'f' AND conparentid = 0 OFFSET 0
+) referencing_key
+WHERE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisprimary AND number = ANY (indkey) OFFSET 0)

@@ -52,7 +52,9 @@ final class ColumnReducer {
             keptColumns.set(column, row == null);
             writer.addValue(row == null ? rows.getLast().row : row, column);
         }
-        return keptColumns.cardinality() == columnCount ? Optional.empty() : Optional.of(new Patch(writer.finishRow(), keptColumns));
+        return keptColumns.cardinality() == columnCount
+                ? Optional.empty()
+                : Optional.of(new Patch(writer.finishRow(), keptColumns));
     }
 
     /** Returns a row that has the final value of {@code column}, or null if that is unchanged. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture.feed;
 
+import dev.slicerelay.capture.CatalogRecorder;
 import dev.slicerelay.capture.LeafRelation;
 import dev.slicerelay.capture.PinnedHorizon;
 import dev.slicerelay.capture.Retries;
@@ -14,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how long a feed's table copy waits for DDL, and how long DDL waits for the copy. The latter limit doubles with each
@@ -27,6 +29,7 @@ final class CopyPreemptions {
     private final Runnable copyListener;
     private final Consumer<SQLException> lockWaitListener;
     private long definitionId;
+    private CatalogRecorder.@Nullable CompiledCatalog compiledCatalog;
     private Duration waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
 
     /** {@code lockWaitListener} is called after each second for which a table's lock has been unavailable. */
@@ -34,6 +37,11 @@ final class CopyPreemptions {
         this.copyListener = copyListener;
         this.retryLimit = retryLimit;
         this.lockWaitListener = lockWaitListener;
+    }
+
+    /** States the feed's latest compilation, which later copies need not repeat. */
+    void setCompiledCatalog(CatalogRecorder.CompiledCatalog compiled) {
+        compiledCatalog = compiled;
     }
 
     /** Runs {@code copy} at a new pinned horizon, which has no lock but that of {@code awaited}. */
@@ -46,7 +54,7 @@ final class CopyPreemptions {
             return OptionalLong.empty();
         };
         try {
-            return PinnedHorizon.runPinned(source, retryLimit, waitLimit, locker, pinned -> {
+            return PinnedHorizon.runPinned(source, retryLimit, waitLimit, locker, compiledCatalog, pinned -> {
                 if (pinned.getDefinition().id() != definitionId) {
                     definitionId = pinned.getDefinition().id();
                     resetWaitLimit();

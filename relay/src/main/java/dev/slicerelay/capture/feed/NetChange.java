@@ -82,7 +82,8 @@ final class NetChange implements Closeable {
         this(tables, spillDirectory, memoryLimit, 0, ConcurrentHashMap.newKeySet());
     }
 
-    private NetChange(List<Table> tables, Path spillDirectory, long memoryLimit, int depth, Set<Integer> partialTables) {
+    private NetChange(
+            List<Table> tables, Path spillDirectory, long memoryLimit, int depth, Set<Integer> partialTables) {
         this.partialTables = partialTables;
         this.tables = tables;
         this.spillDirectory = spillDirectory;
@@ -268,8 +269,8 @@ final class NetChange implements Closeable {
             int netCount = (int) entry.getLongValue();
 
             if (tables.get(row.table).hasSyntheticKey()) {
-                multisetChanges.add(new MultisetChange(
-                        row.table, netCount > 0 ? row.bytes : extractKey(row).bytes, netCount));
+                multisetChanges.add(
+                        new MultisetChange(row.table, netCount > 0 ? row.bytes : extractKey(row).bytes, netCount));
                 return;
             }
             TableBytes key = extractKey(row);
@@ -277,7 +278,9 @@ final class NetChange implements Closeable {
                 freedKeys.add(key);
             }
             if (!partialTables.isEmpty() && partialTables.contains(row.table)) {
-                reducersByKey.computeIfAbsent(key, _ -> new ColumnReducer(tables.get(row.table))).addImage(row.bytes, netCount);
+                reducersByKey
+                        .computeIfAbsent(key, _ -> new ColumnReducer(tables.get(row.table)))
+                        .addImage(row.bytes, netCount);
             } else if (netCount > 0) {
                 upsertedKeys.add(key);
                 upsertedImages.add(row);

@@ -183,7 +183,10 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
                                 _ -> CatalogRecorder.dropTriggers(source, new RetryLimit(RETRY_TIMEOUT), tables));
                     }
                 },
-                compiled -> compiledCatalog = compiled);
+                compiled -> {
+                    compiledCatalog = compiled;
+                    context.preemptions().setCompiledCatalog(compiled);
+                });
     }
 
     @Override

@@ -94,14 +94,17 @@ class NetChangeTest {
         Table table = SCHEMA.getTable(0);
         List<Column> columns = new ArrayList<>(table.columns());
         columns.add(new Column(3, "counter", ValueKind.INTEGER, 0, "integer", true));
-        Schema schema = new Schema(0, List.of(new Table(1, "public", "item", columns, List.of(0), List.of(), List.of())), List.of());
-        Function<String, byte[]> parser = line -> CopyText.forRows(schema, 0).parseLine(line.replace(' ', '\t').getBytes(UTF_8));
+        Schema schema = new Schema(
+                0, List.of(new Table(1, "public", "item", columns, List.of(0), List.of(), List.of())), List.of());
+        Function<String, byte[]> parser = line ->
+                CopyText.forRows(schema, 0).parseLine(line.replace(' ', '\t').getBytes(UTF_8));
         List<ChangeRecord> records = new ArrayList<>();
         Map<Long, List<String>> expectedCalls = new HashMap<>();
         for (long key = 0; key < KEY_COUNT; key++) {
             records.add(new ChangeRecord(0, parser.apply(key + " \\N 1"), parser.apply(key + " \\N 2"), false, true));
             if (key % 3 > 0) {
-                records.add(new ChangeRecord(0, key % 3 == 1 ? null : parser.apply(key + " 6 1"), parser.apply(key + " 7 1"), false));
+                records.add(new ChangeRecord(
+                        0, key % 3 == 1 ? null : parser.apply(key + " 6 1"), parser.apply(key + " 7 1"), false));
             }
             expectedCalls.put(key, List.of(key % 3 == 0 ? "patch kept" : "patch 7"));
         }

@@ -24,7 +24,8 @@ class OmittedValuesTest {
                 FROM generate_series(1, 10) id""");
         fixture.installRules("{offices: branch, rules: [{table: item, office_column: branch_id}]}");
         fixture.getCluster().startRelay();
-        Database office = fixture.getCluster().startOffice("1", DatabaseKind.SQLITE).getDatabase();
+        Database office =
+                fixture.getCluster().startOffice("1", DatabaseKind.SQLITE).getDatabase();
         fixture.awaitExactSlices();
         for (String transaction : List.of(
                 "UPDATE item SET stock = 1 WHERE id = 2",
@@ -37,10 +38,13 @@ class OmittedValuesTest {
         office.execute("ALTER TABLE item ADD shelf text; UPDATE item SET shelf = name");
 
         // Only the other columns show which row has which key.
-        fixture.commitSql("UPDATE item SET stock = 5; ALTER TABLE item DROP id, ADD code uuid PRIMARY KEY DEFAULT gen_random_uuid()");
+        fixture.commitSql(
+                "UPDATE item SET stock = 5; ALTER TABLE item DROP id, ADD code uuid PRIMARY KEY DEFAULT gen_random_uuid()");
 
         fixture.awaitExactSlices();
-        assertThat(office.queryLong("SELECT count(*) FROM item WHERE shelf = name")).isEqualTo(5);
-        assertThat(fixture.getSource().queryLong("SELECT count(*) FROM slicerelay.journal WHERE new_row LIKE '~%'")).isPositive();
+        assertThat(office.queryLong("SELECT count(*) FROM item WHERE shelf = name"))
+                .isEqualTo(5);
+        assertThat(fixture.getSource().queryLong("SELECT count(*) FROM slicerelay.journal WHERE new_row LIKE '~%'"))
+                .isPositive();
     }
 }

@@ -1,0 +1,1 @@
+SELECT checksum FROM slicerelay.catalog_state WHERE first_horizon = ?
