@@ -1,12 +1,22 @@
 package dev.slicerelay.office.apply.dialect;
 
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 
 /** Writes with foreign keys suspended, which are then validated for whole tables, or for the written values. */
 public interface BulkMode {
     /** Returns whether a transaction can suspend foreign keys, with no effect on readers or triggers. */
     boolean isAllowed() throws SQLException;
+
+    /**
+     * Returns whether {@code chunks} change a table with a trigger that {@link #isAllowed} has not ruled out. Its statements may need the
+     * indexes that bulk mode drops.
+     */
+    default boolean hasTriggeredTable(Schema schema, Iterable<Message.Chunk> chunks) throws SQLException {
+        return false;
+    }
 
     /** Precedes the writes of a transaction in bulk mode. */
     default void beginWrites() throws SQLException {}

@@ -23,6 +23,15 @@ public abstract class Transactions {
         SCANNED
     }
 
+    /** What a transaction mostly does. It affects only speed. */
+    public enum Workload {
+        /** It inserts many rows, and migrates no table. */
+        LOAD,
+        /** It writes many rows that fire triggers, and migrates no table. */
+        TRIGGERS,
+        OTHER
+    }
+
     protected Transactions(Dialect dialect) {
         this.dialect = dialect;
         session = dialect.getSession();
@@ -30,11 +39,16 @@ public abstract class Transactions {
 
     /** Starts an ordinary write transaction. */
     public void beginTransaction() throws SQLException {
-        beginTransaction(ForeignKeys.ENFORCED, false);
+        beginTransaction(ForeignKeys.ENFORCED, Workload.OTHER);
     }
 
-    /** Starts a write transaction. {@code isLoad}, which affects only speed, means that it inserts many rows and migrates no table. */
-    public abstract void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException;
+    /** Starts a write transaction. */
+    public abstract void beginTransaction(ForeignKeys foreignKeys, Workload workload) throws SQLException;
+
+    /** Returns how many rows the open transaction should write within one savepoint. */
+    public int getMaxSavepointRowCount() {
+        return Integer.MAX_VALUE;
+    }
 
     /** Makes each start of a transaction call {@code listener} repeatedly while it waits for a lock on the whole database. */
     public void setLockWaitListener(Runnable listener) {}

@@ -290,7 +290,8 @@ final class DatabaseWriter implements AutoCloseable {
         try {
             switch (executor.updatesKeys(work)
                     ? ApplyStrategy.Isolating.SAVEPOINTS
-                    : selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
+                    : selector.selectStrategy(
+                            schema, compareSchema(schema), chunks, expectedRowCount, drift.getRowCount())) {
                 case ApplyStrategy.Sql strategy -> runDelivery(work, strategy, expectedRowCount);
                 case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
                     if (overwritesRows || !tryMergeWithDigitsColumns(work, expectedRowCount)) {
@@ -502,7 +503,8 @@ final class DatabaseWriter implements AutoCloseable {
 
     private SqlAttempt beginAttempt(ApplyStrategy.Sql strategy, SchemaChange schemaChange) throws SQLException {
         ForeignKeys foreignKeys = StrategySelector.selectForeignKeys(strategy, schemaChange);
-        dialect.getTransactions().beginTransaction(foreignKeys, StrategySelector.isLoad(strategy, schemaChange));
+        dialect.getTransactions()
+                .beginTransaction(foreignKeys, StrategySelector.selectWorkload(strategy, schemaChange));
         boolean mayMaskViolations = false;
         if (dialect.getTransactions().canMaskViolations()) {
             pollExternalWrites();

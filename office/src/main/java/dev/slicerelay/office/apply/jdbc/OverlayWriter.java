@@ -78,7 +78,10 @@ final class OverlayWriter implements RemainderWriter {
 
     @Override
     public OptionalLong writeChanges(Dialect overlay, long mergedRowCountDelta, Work remainder) throws SQLException {
-        for (ApplyStrategy.Sql strategy = ApplyStrategy.Isolating.SAVEPOINTS; ; ) {
+        ApplyStrategy.Sql strategy = remainder.countTriggeredRows() >= StrategySelector.MIN_BULK_ROW_COUNT
+                ? new ApplyStrategy.Direct(true)
+                : ApplyStrategy.Isolating.SAVEPOINTS;
+        while (true) {
             discardChanges();
             try {
                 return runAttempt(overlay, remainder, strategy, mergedRowCountDelta);
@@ -100,7 +103,9 @@ final class OverlayWriter implements RemainderWriter {
         DriftMonitor overlayDrift = new DriftMonitor();
         overlayDrift.setRowCount(drift.getRowCount() + mergedRowCountDelta);
         overlay.getTransactions()
-                .beginTransaction(StrategySelector.selectForeignKeys(strategy, SchemaChange.NONE), false);
+                .beginTransaction(
+                        StrategySelector.selectForeignKeys(strategy, SchemaChange.NONE),
+                        StrategySelector.selectWorkload(strategy, SchemaChange.NONE));
         // Triggers see the previous position. Merged rows may lack their parents, which would mask SQLite's count of
         // violations.
         stateTables.writeState(nextState.apply(mergedRowCountDelta), previousState);

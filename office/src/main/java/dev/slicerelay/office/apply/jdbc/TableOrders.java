@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
+import dev.slicerelay.office.apply.dialect.Transactions.Workload;
 import dev.slicerelay.office.apply.merge.PageMerger;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
@@ -163,7 +164,7 @@ final class TableOrders {
 
     private void repairRowids(Table table) throws SQLException {
         try {
-            dialect.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, false);
+            dialect.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, Workload.OTHER);
             pollWrites.run();
             Optional<RowidRepair.Plan> plan = new RowidRepair(dialect, table).planRepair(dialect.readCatalog());
             if (plan.isPresent()) {

@@ -259,7 +259,7 @@ final class WorkExecutor {
         isPlanning = true;
         try {
             LocalState state = executeWithMigration(
-                            work, new SqlAttempt(new ApplyStrategy.Direct(), storedSchema == null), storedSchema)
+                            work, new SqlAttempt(new ApplyStrategy.Direct(false), storedSchema == null), storedSchema)
                     .state();
             state.pending().commitTransaction();
             return state;
@@ -378,9 +378,6 @@ final class WorkExecutor {
         Runnable unkeyedRowsUpdate = unkeyedRows.finishWork(bound, altersTables);
         boolean hasRetiredTables = !work.previous().schema().equals(storedSchema)
                 || !state.schema().equals(work.schema());
-        if (isPlanning && migration.hasRestoredObjects()) {
-            throw new RejectedWriteException("a table or column has been dropped by hand");
-        }
         boolean needsRecount = !isPlanning && (migration.mayHaveChangedRowCount() || (!sameSchema && hasRetiredTables));
         long rowCount = needsRecount ? countRows(work.schema()) : 0;
         return new Result(
@@ -401,6 +398,9 @@ final class WorkExecutor {
     /** Runs the steps of a migration that precede its row changes. */
     private BoundSchema prepareTables(Migration migration, boolean sameSchema) throws SQLException {
         BoundSchema bound = migration.prepareTables(table -> scatteredTableIds.contains(table.id()));
+        if (isPlanning && migration.hasRestoredObjects()) {
+            throw new RejectedWriteException("a table or column has been dropped by hand");
+        }
         if (!sameSchema) {
             dialect.getUserTypes().renameLabels(bound);
         }

@@ -34,8 +34,9 @@ final class ConcurrentReferences {
         return isFound[0];
     }
 
-    /** Checks that the merge removes the parent of no child that they have added. {@code editor} must have been rebased. */
-    void validateAddedChildren(BoundReference key, DatabaseEditor editor) throws IOException {
+    /** Passes each reference that they have added, and whose parent the merge removes, to {@code violations}. {@code editor} must have been rebased. */
+    void findAddedOrphans(BoundReference key, DatabaseEditor editor, DatabaseEditor.RecordConsumer violations)
+            throws IOException {
         TreeLayout parentTree = requireNonNull(key.parentTree());
         TreeLayout childTree = requireNonNull(key.childTree());
         List<Integer> positions =
@@ -49,8 +50,7 @@ final class ConcurrentReferences {
                 if (!Fields.hasNullInPrefix(values, positions.size())
                         && !mergedParents.containsPrefix(values, positions.size())
                         && committedParents.containsPrefix(values, positions.size())) {
-                    throw new ConflictException("another program has added a row to table "
-                            + key.reference().child() + " whose parent the delivery removes");
+                    violations.acceptRecord(0, values);
                 }
             }
         });

@@ -8,6 +8,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
+import dev.slicerelay.office.apply.dialect.Transactions.Workload;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -144,7 +145,8 @@ public final class PageMerger {
         try {
             dialect.getTransactions()
                     .beginTransaction(
-                            request.storedSchema() == null ? ForeignKeys.ENFORCED : ForeignKeys.SUSPENDED, false);
+                            request.storedSchema() == null ? ForeignKeys.ENFORCED : ForeignKeys.SUSPENDED,
+                            Workload.OTHER);
             return new SchemaExtension(dialect, request.storedSchema(), request.schema(), migrate);
         } finally {
             isRollbackFailed = true;

@@ -173,7 +173,7 @@ final class ReferenceValidator {
             if (check.key().childTree() == null) {
                 scanChangedChildren(check, new TreeProbe(editor, catalog, requireParentTree(check)), concurrent);
             } else {
-                concurrent.validateAddedChildren(check.key(), editor);
+                concurrent.findAddedOrphans(check.key(), editor, (_, value) -> addViolation(check.key(), value));
             }
         }
     }

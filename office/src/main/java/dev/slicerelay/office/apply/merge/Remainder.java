@@ -61,6 +61,15 @@ final class Remainder {
         sqlRowCounts.merge(tableIndex, rowCount, Long::sum);
     }
 
+    long countTriggeredSqlRows() {
+        return sqlRowCounts.entrySet().stream()
+                .filter(table -> !catalog.getTriggerOperations(
+                                LayoutCatalog.getTableName(schema.getTable(table.getKey())))
+                        .isEmpty())
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
     /** Returns whether SQL changes a table at either end of {@code reference}. */
     boolean hasSqlTable(KeyReference reference) {
         return sqlRowCounts.keySet().stream()

@@ -102,6 +102,7 @@ final class RemainderTransaction implements RemainderWriter.Work {
             throws IOException, SQLException {
         writeLogs(logs);
         dialect.getSession().executeUpdate("ATTACH ? AS " + LOGS, logs.getFile().getUri());
+        dialect.getSession().executeSql("ATTACH '' AS " + RowReverter.WORK);
         reverter.revertRows(this::addMergeFindings);
         for (int round = 1; ; round++) {
             OptionalLong rowCountDelta =
@@ -240,6 +241,11 @@ final class RemainderTransaction implements RemainderWriter.Work {
                 }
             }
         }
+    }
+
+    @Override
+    public long countTriggeredRows() {
+        return remainder.countTriggeredSqlRows();
     }
 
     @Override

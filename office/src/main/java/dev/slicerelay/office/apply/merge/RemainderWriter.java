@@ -10,6 +10,9 @@ import java.util.OptionalLong;
 public interface RemainderWriter {
     /** The content of a transaction, which may be attempted several times. */
     interface Work {
+        /** Returns the number of rows in tables that are not merged and have triggers. */
+        long countTriggeredRows();
+
         void applyChunks(ChangeApplier applier) throws SQLException;
 
         /** Follows all row changes, and returns whether the transaction may commit. */

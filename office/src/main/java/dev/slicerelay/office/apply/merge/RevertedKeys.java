@@ -39,7 +39,7 @@ final class RevertedKeys {
         session = dialect.getSession();
         codec = dialect.getRowStatements().getCodec();
         columns = table.getTable().getColumns(table.getTable().keyColumns());
-        name = "temp." + SqlText.OWN_PREFIX + "reverted_" + table.getTableIndex();
+        name = RowReverter.WORK + "." + SqlText.OWN_PREFIX + "reverted_" + table.getTableIndex();
         keyColumns = SqlText.joinRange(columns.size(), ", ", position -> "k" + position);
         LocalTable local = table.getLayout().local();
         PlainColumns types = new PlainColumns(local);

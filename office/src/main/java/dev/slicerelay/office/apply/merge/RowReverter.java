@@ -5,6 +5,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
+import dev.slicerelay.office.apply.dialect.Transactions.Workload;
 import dev.slicerelay.office.apply.rows.LocalValues;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class RowReverter {
     /** The name under which the committed version is attached. */
     static final String BASE = "committed";
+
+    /** The name of an attached temporary database. The schema {@code temp} is emptied when a transaction selects its journal. */
+    static final String WORK = "merge_work";
 
     /** Each round follows a chain of references or of shifted unique values by one row. */
     private static final int MAX_ROUND_COUNT = 64;
@@ -116,7 +120,7 @@ final class RowReverter {
     /** Runs {@code addCauses}, which adds keys and suspect values, and reverts all that follows from them in one transaction. */
     void revertRows(SqlSession.SqlAction addCauses) throws SQLException {
         session.executeUpdate("ATTACH ? AS " + BASE, baseUri);
-        dialect.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, false);
+        dialect.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, Workload.OTHER);
         addCauses.run();
         dialect.getRowStatements().runWithoutChecks(() -> {
             for (int round = 0; revertPendingRows(round); round++) {}

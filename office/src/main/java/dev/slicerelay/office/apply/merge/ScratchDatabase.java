@@ -32,7 +32,8 @@ final class ScratchDatabase implements AutoCloseable {
                     "PRAGMA journal_mode = OFF",
                     "PRAGMA foreign_keys = OFF",
                     "PRAGMA cache_size = -" + CACHE_KIB,
-                    "PRAGMA temp.journal_mode = OFF");
+                    // A connection that attached a file without page 1 would choose another page size.
+                    "PRAGMA user_version = 1");
         } catch (SQLException e) {
             file.close();
             pages.close();

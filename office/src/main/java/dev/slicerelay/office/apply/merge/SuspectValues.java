@@ -24,7 +24,7 @@ final class SuspectValues {
         this.session = session;
         reference = key.reference();
         hasChildIndex = key.childTree() != null;
-        name = "temp." + SqlText.OWN_PREFIX + "suspect_" + index;
+        name = RowReverter.WORK + "." + SqlText.OWN_PREFIX + "suspect_" + index;
         List<String> parentColumns = reference.parentColumns();
         columns = SqlText.joinRange(parentColumns.size(), ", ", position -> "v" + position);
         PlainColumns types = new PlainColumns(parent);

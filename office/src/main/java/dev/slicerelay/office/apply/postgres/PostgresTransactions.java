@@ -69,9 +69,9 @@ final class PostgresTransactions extends Transactions {
     }
 
     @Override
-    public void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException {
+    public void beginTransaction(ForeignKeys foreignKeys, Workload workload) throws SQLException {
         discardStaleFunctions();
-        if (isLoad) {
+        if (workload == Workload.LOAD) {
             rowStatements.prepareLoad();
         }
         if (needsDeferral) {

@@ -159,6 +159,9 @@ public final class ChangeApplier {
             return;
         }
         BoundTable table = schema.getTable(chunk.table());
+        if (bulkLoad != null && table.getLocal().hasTriggers()) {
+            throw new RejectedWriteException("a trigger was created after bulk mode had been selected");
+        }
         boolean isDelete = chunk.operation() == Operation.DELETE;
         enterCycle(isDelete ? -1 : schema.getCycle(chunk.table()));
         byte[] stub = RowStub.findImage(chunk);

@@ -221,7 +221,11 @@ public final class ChangeWriter {
                 change.pendingCause = PendingCause.forRefusal(stub.formatReason(), true);
             }
         }
-        writeParts(table, Change.selectMatching(changes, Change::needsWrite));
+        List<Change> writes = Change.selectMatching(changes, Change::needsWrite);
+        int partSize = Math.min(writes.size(), dialect.getTransactions().getMaxSavepointRowCount());
+        for (int start = 0; start < writes.size(); start += partSize) {
+            writeParts(table, writes.subList(start, Math.min(start + partSize, writes.size())));
+        }
     }
 
     /** Narrows a failure down to small parts, in which a probe finds most refusals without an attempt for each row. */

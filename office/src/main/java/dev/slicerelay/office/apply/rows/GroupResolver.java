@@ -36,11 +36,15 @@ final class GroupResolver {
     /** A chain that {@link UniqueValues} does not predict loses one row per attempt while its rows are displaced. */
     private static final int MAX_DISPLACING_ATTEMPT_COUNT = 16;
 
+    /** A group shares one savepoint. If it exceeds the recommended size by this factor, a later strategy is faster. */
+    private static final int MAX_OVERSIZE_FACTOR = 32;
+
     private final Dialect dialect;
     private final BoundSchema schema;
     private final PendingChanges pending;
     private final ChangeWriter writer;
     private final Phase indefinitePhase;
+    private long writeCount;
     private final ReferenceChecker checker;
     private final GroupDependencies dependencies;
     private final List<BoundTable> tables = new ArrayList<>();
@@ -96,6 +100,9 @@ final class GroupResolver {
             checker.checkPendingParents(table, changes);
             dependencies.removeBlocked(changes);
         });
+        if (writeCount / MAX_OVERSIZE_FACTOR > dialect.getTransactions().getMaxSavepointRowCount()) {
+            throw new RejectedWriteException("a group of " + writeCount + " changes is too large for this transaction");
+        }
         dependencies.retainParentsOfPendingRows(writer);
         updateGraph = new ChangeGraph(uniqueValues.streamEdges());
         dialect.getTransactions().deferForeignKeys();
@@ -117,6 +124,7 @@ final class GroupResolver {
         for (Change change : changes) {
             pending.saveStoredImage(change);
             if (change.needsWrite()) {
+                writeCount++;
                 dependencies.addChange(table, change);
                 if (!change.isDelete() && change.storedImage != null) {
                     uniqueValues.addChange(table, change);

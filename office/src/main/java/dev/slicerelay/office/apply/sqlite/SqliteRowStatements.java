@@ -387,7 +387,9 @@ final class SqliteRowStatements implements RowStatements {
 
     private int executeRows(BoundTable table, Template template, RowBatch rows, boolean allowsGroups)
             throws SQLException {
-        if (hasGuards && rows.size() >= MIN_LARGE_BATCH_SIZE) {
+        if (hasGuards
+                && (rows.size() >= MIN_LARGE_BATCH_SIZE
+                        || dialect.getTransactions().getMaxSavepointRowCount() < MIN_LARGE_BATCH_SIZE)) {
             setLargeCache(true);
         }
         if (table.getLocal().hasTriggers()) {

@@ -26,6 +26,7 @@ final class SqliteTransactions extends Transactions {
 
     private static final long MIN_LARGE_SLICE_ROW_COUNT = 2_000_000;
     private static final long MAX_MEMORY_JOURNAL_FILE_BYTES = 128L * 1024 * 1024;
+    private static final int SMALL_SAVEPOINT_ROW_COUNT = 64;
 
     private final SqliteRowStatements rowStatements;
     private final SqliteWriteMonitor monitor;
@@ -39,6 +40,7 @@ final class SqliteTransactions extends Transactions {
     private OptionalLong maxOrphanCount = OptionalLong.empty();
     private boolean enforcingForeignKeys = true;
     private boolean isWriting;
+    private boolean hasSmallSavepoints;
     private Runnable lockWaitListener = () -> {};
 
     SqliteTransactions(
@@ -72,19 +74,19 @@ final class SqliteTransactions extends Transactions {
     }
 
     @Override
-    public void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException {
+    public void beginTransaction(ForeignKeys foreignKeys, Workload workload) throws SQLException {
         setForeignKeys(foreignKeys == ForeignKeys.ENFORCED);
         isWriting = true;
         rollbackTriggers.beginTransaction();
         rollbackClauses.beginTransaction();
-        if (log == null) {
-            session.executeUpdate("BEGIN");
-        } else if (isLoad
-                && session.queryLong("PRAGMA page_count") * session.queryLong("PRAGMA page_size")
-                        <= MAX_MEMORY_JOURNAL_FILE_BYTES) {
+        hasSmallSavepoints = workload == Workload.TRIGGERS;
+        if (hasSmallSavepoints
+                || (workload == Workload.LOAD
+                        && session.queryLong("PRAGMA page_count") * session.queryLong("PRAGMA page_size")
+                                <= MAX_MEMORY_JOURNAL_FILE_BYTES)) {
             beginWithJournalInMemory();
         } else {
-            getLog().beginTransaction();
+            beginWriting();
         }
         maxOrphanCount =
                 foreignKeys == ForeignKeys.SCANNED ? OptionalLong.of(orphans.countAllOrphans()) : OptionalLong.empty();
@@ -92,16 +94,30 @@ final class SqliteTransactions extends Transactions {
 
     /**
      * Once one statement's journal has spilled to a file, every later statement of the transaction writes there too.
-     * A journal in memory prevents that. It may have to hold a rebuilt index, so it is used only for small databases.
+     * A journal in memory prevents that. In a load it may have to hold a rebuilt index, so it is used only for small databases.
      */
     private void beginWithJournalInMemory() throws SQLException {
         session.executeSql("PRAGMA temp_store = MEMORY");
         try {
-            getLog().beginTransaction();
+            beginWriting();
         } finally {
             // BEGIN has chosen the journal's storage. Sorts must still spill to files.
             session.executeSql("PRAGMA temp_store = FILE");
         }
+    }
+
+    private void beginWriting() throws SQLException {
+        if (log == null) {
+            session.executeUpdate("BEGIN IMMEDIATE");
+        } else {
+            log.beginTransaction();
+        }
+    }
+
+    /** The end of each statement with a trigger walks the whole journal in memory, which has the pages of all open savepoints. */
+    @Override
+    public int getMaxSavepointRowCount() {
+        return hasSmallSavepoints ? SMALL_SAVEPOINT_ROW_COUNT : Integer.MAX_VALUE;
     }
 
     @Override

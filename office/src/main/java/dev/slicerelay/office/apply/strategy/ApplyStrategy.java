@@ -20,8 +20,12 @@ public sealed interface ApplyStrategy {
         }
     }
 
-    /** Multi-row statements with no savepoints, for a delivery in which no row is refused. */
-    record Direct() implements Sql {}
+    /**
+     * Multi-row statements with no savepoints, for a delivery in which no row is refused.
+     *
+     * @param firesManyTriggers whether many of its rows belong to tables with triggers, which are written and checked one by one
+     */
+    record Direct(boolean firesManyTriggers) implements Sql {}
 
     /** As {@link Direct}, with foreign keys suspended, and validated for whole tables before the commit. */
     record Bulk() implements Sql {}

@@ -1,7 +1,10 @@
 package dev.slicerelay.office.apply.strategy;
 
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
+import dev.slicerelay.office.apply.dialect.Transactions.Workload;
+import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 
 /** Selects the fastest strategy that a delivery is eligible for. */
@@ -9,7 +12,7 @@ public final class StrategySelector {
     /** A scan validates this many rows in the time that the database needs to check the references of one. */
     public static final int SCANNED_ROWS_PER_CHECK = 50;
 
-    private static final int MIN_BULK_ROW_COUNT = 10_000;
+    public static final int MIN_BULK_ROW_COUNT = 10_000;
 
     private final Dialect dialect;
     private final long minMergedRowCount;
@@ -26,10 +29,18 @@ public final class StrategySelector {
         this.dialect = dialect;
     }
 
-    /** Selects the strategy for {@code rowCount} changes to an office of {@code storedRowCount} rows. */
-    public ApplyStrategy selectStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)
+    /** Selects the strategy for the {@code rowCount} changes of {@code chunks} to an office of {@code storedRowCount} rows. */
+    public ApplyStrategy selectStrategy(
+            Schema schema,
+            SchemaChange schemaChange,
+            Iterable<Message.Chunk> chunks,
+            long rowCount,
+            long storedRowCount)
             throws SQLException {
-        ApplyStrategy.Sql sql = selectSqlStrategy(schemaChange, rowCount, storedRowCount);
+        ApplyStrategy.Sql sql =
+                rowCount >= MIN_BULK_ROW_COUNT && dialect.getBulkMode().hasTriggeredTable(schema, chunks)
+                        ? new ApplyStrategy.Direct(true)
+                        : selectSqlStrategy(schemaChange, rowCount, storedRowCount);
         return rowCount >= minMergedRowCount ? new ApplyStrategy.PageMerge(sql) : sql;
     }
 
@@ -44,10 +55,14 @@ public final class StrategySelector {
                 : ForeignKeys.ENFORCED;
     }
 
-    /** Returns whether the transaction of {@code strategy} writes many rows without savepoints. */
-    public static boolean isLoad(ApplyStrategy.Sql strategy, SchemaChange schemaChange) {
-        return strategy instanceof ApplyStrategy.Bulk
-                || (strategy instanceof ApplyStrategy.Direct && schemaChange == SchemaChange.FIRST_SCHEMA);
+    public static Workload selectWorkload(ApplyStrategy.Sql strategy, SchemaChange schemaChange) {
+        return switch (strategy) {
+            case ApplyStrategy.Bulk _ -> Workload.LOAD;
+            case ApplyStrategy.Direct direct
+            when direct.firesManyTriggers() && schemaChange != SchemaChange.MIGRATION -> Workload.TRIGGERS;
+            case ApplyStrategy.Direct _ -> schemaChange == SchemaChange.FIRST_SCHEMA ? Workload.LOAD : Workload.OTHER;
+            case ApplyStrategy.Isolating _ -> Workload.OTHER;
+        };
     }
 
     private ApplyStrategy.Sql selectSqlStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)
@@ -62,6 +77,6 @@ public final class StrategySelector {
                                 || rowCount >= storedRowCount / SCANNED_ROWS_PER_CHECK)
                         && dialect.getBulkMode().isAllowed()
                 ? new ApplyStrategy.Bulk()
-                : new ApplyStrategy.Direct();
+                : new ApplyStrategy.Direct(false);
     }
 }

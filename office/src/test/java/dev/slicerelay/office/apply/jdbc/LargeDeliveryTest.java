@@ -1,7 +1,9 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.ChunkCodec;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -91,6 +93,36 @@ class LargeDeliveryTest extends OfficeTestBase {
         office.deliverChanges(listInserts());
 
         assertThat(office.queryRows("SELECT id FROM audit")).hasSize(ROW_COUNT);
+    }
+
+    @Test
+    void triggerOfAnotherTableKeepsBulkMode() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.SQLITE, "only SQLite drops indexes");
+        office.restartOffice(SizeThresholds.UNREACHABLE);
+        office.executeSql("CREATE TRIGGER audit AFTER INSERT ON label BEGIN SELECT 1; END");
+        List<String> version = office.queryRows("PRAGMA schema_version");
+
+        office.deliverChanges(listInserts());
+
+        // Bulk mode has dropped and created the indexes.
+        assertThat(office.queryRows("PRAGMA schema_version")).isNotEqualTo(version);
+    }
+
+    @Test
+    void firesTriggersOnceInALargeGroup() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.SQLITE, "only SQLite limits the size of a savepoint");
+        office.restartOffice(SizeThresholds.UNREACHABLE);
+        office.executeSql(
+                "CREATE TABLE audit (id integer)",
+                "CREATE TRIGGER audit AFTER INSERT ON kind BEGIN INSERT INTO audit VALUES (new.id); END");
+
+        office.deliverChanges(IntStream.range(2, 2502)
+                .mapToObj(id -> "+kind|" + id + "|name|" + (id == 2501 ? 2 : id + 1))
+                .toList());
+
+        assertThat(office.queryRows("SELECT count(*), count(DISTINCT id) FROM audit"))
+                .containsExactly("2500|2500");
+        assertThat(office.listExceptions()).isEmpty();
     }
 
     private List<String> listIndexDefinitions() throws SQLException {

@@ -3,8 +3,10 @@ package dev.slicerelay.office.apply.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.jdbc.TestOffice;
+import dev.slicerelay.office.apply.strategy.StrategySelector;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -106,6 +108,19 @@ class TriggerMergeTest {
                         "SELECT p.sort_key FROM price r JOIN product p ON p.id = r.product_id WHERE r.id > 1"))
                 .containsExactly("AWL");
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|4", "HELD price|3");
+    }
+
+    @Test
+    void largeTableThatIsNotMergedKeepsItsRevertedRowsAcrossTransactions() throws SQLException {
+        office.executeSql("CREATE TRIGGER limited BEFORE INSERT ON product BEGIN"
+                + " SELECT RAISE(ABORT, 'no') FROM product WHERE id = new.id - 1 AND id = 77; END");
+        List<String> changes = new ArrayList<>(List.of("+price|2|78|1.00", "+price|3|79|1.00"));
+        IntStream.range(3, 3 + StrategySelector.MIN_BULK_ROW_COUNT)
+                .forEach(id -> changes.add("+product|" + id + "|" + id + "|awl|1"));
+
+        assertTableNotMerged("that uses table product", changes.toArray(String[]::new));
+
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|78", "HELD price|2");
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
+import dev.slicerelay.office.apply.dialect.Transactions.Workload;
 import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ class SqliteTriggerGuardTest {
         try (SqliteBackend backend = new SqliteBackend(directory.resolve("office.db"), true);
                 Dialect writer = backend.openWriter()) {
             SqlSession session = writer.getSession();
-            writer.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, false);
+            writer.getTransactions().beginTransaction(ForeignKeys.SUSPENDED, Workload.OTHER);
             for (String sql : List.of(
                     "CREATE TABLE customer (id INTEGER PRIMARY KEY, email TEXT, region INTEGER)",
                     "CREATE TABLE supplier (id INTEGER PRIMARY KEY, email TEXT, region INTEGER)",
