@@ -59,7 +59,9 @@ final class WarmUp implements AutoCloseable {
         try {
             do {
                 StoreReplica.Published<?> loaded = replica.getPublished();
-                if (loaded != null && loaded.store().getRowCount() >= MIN_STORE_ROW_COUNT) {
+                if (loaded != null
+                        && loaded.store().isBetweenBatches()
+                        && loaded.store().getRowCount() >= MIN_STORE_ROW_COUNT) {
                     long rowCount =
                             runMoves(directory, loaded.store().getSlotLimit(), MOVE_COUNT, this::awaitIdleCompiler);
                     LOG.debug("The warm-up has encoded {} rows", rowCount);

@@ -248,7 +248,7 @@ public final class ConnectedOfficesBenchmark implements SessionObserver {
         Collections.sort(lags);
         System.out.printf(
                 Locale.ROOT,
-                "lag p50 %d ms, p99 %d ms, max %d ms; %,.0f deliveries/s of %.1f rows; relay %.2f cores, %d us a delivery; offices %.2f cores%n",
+                "lag p50 %d ms, p99 %d ms, max %d ms; %,.0f deliveries/s of %.1f rows; relay %.2f cores, %d us a delivery; offices %.2f cores; compiler %d ms so far%n",
                 lags.get(lags.size() / 2),
                 lags.get(lags.size() - 1 - lags.size() / 100),
                 lags.getLast(),
@@ -256,7 +256,8 @@ public final class ConnectedOfficesBenchmark implements SessionObserver {
                 (double) rowCount.sumThenReset() / count,
                 relayNanos / elapsedNanos,
                 relayNanos / 1000 / Math.max(1, count),
-                (readCpuNanos("office") - officeNanos) / elapsedNanos);
+                (readCpuNanos("office") - officeNanos) / elapsedNanos,
+                ManagementFactory.getCompilationMXBean().getTotalCompilationTime());
     }
 
     private void commitBatch(MixedWorkload workload, long changeCount, long dueNanos) {

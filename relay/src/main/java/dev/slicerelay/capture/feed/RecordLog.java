@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordLog implements AutoCloseable {
     private static final int BLOCK_BYTES = 256 << 10;
-    private static final int MAX_ROWS_PER_CALL = 1 << 15;
+    private static final int MAX_ROWS_PER_CALL = 1 << 16;
     private static final int MAX_BYTES_PER_CALL = 8 << 20;
 
     private static final int HAS_OLD_IMAGE = 1;

@@ -3,8 +3,8 @@ package dev.slicerelay.store.rows;
 import static dev.slicerelay.store.blocks.PackedBlock.GROUP_SHIFT;
 
 import dev.slicerelay.store.memory.ParallelTasks;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,42 +24,48 @@ final class GroupWriter {
     }
 
     void writeRows(List<RowWrite> writes) {
-        List<List<RowWrite>> runs = new ArrayList<>();
-        IntSet packedGroups = new IntOpenHashSet();
+        Int2ObjectMap<List<RowWrite>> writesByGroup = new Int2ObjectLinkedOpenHashMap<>();
         for (int start = 0; start < writes.size(); ) {
             int group = writes.get(start).id() >> GROUP_SHIFT;
             int end = start + 1;
             while (end < writes.size() && writes.get(end).id() >> GROUP_SHIFT == group) {
                 end++;
             }
-            if (end - start >= RowLocations.STALE_ROW_COUNT && packedGroups.add(group)) {
-                runs.add(writes.subList(start, end));
-            } else {
-                writeRecords(writes.subList(start, end));
-            }
+            writesByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(writes.subList(start, end));
             start = end;
         }
-        packRuns(runs);
+        List<List<RowWrite>> denseGroups = new ArrayList<>();
+        for (List<RowWrite> groupWrites : writesByGroup.values()) {
+            if (groupWrites.size() >= RowLocations.STALE_ROW_COUNT) {
+                denseGroups.add(groupWrites);
+            } else {
+                writeRecords(groupWrites);
+            }
+        }
+        packGroups(denseGroups);
     }
 
-    private void packRuns(List<List<RowWrite>> runs) {
-        GroupRewrite[] rewrites = new GroupRewrite[runs.size()];
+    private void packGroups(List<List<RowWrite>> denseGroups) {
+        GroupRewrite[] rewrites = new GroupRewrite[denseGroups.size()];
 
-        ParallelTasks.runTasks(Math.ceilDiv(runs.size(), GROUPS_PER_TASK), task -> {
+        ParallelTasks.runTasks(Math.ceilDiv(denseGroups.size(), GROUPS_PER_TASK), task -> {
             List<GroupRewrite> part = new ArrayList<>();
-            for (int run = task * GROUPS_PER_TASK; run < Math.min(runs.size(), (task + 1) * GROUPS_PER_TASK); run++) {
-                rewrites[run] = index.createRewrite(runs.get(run).getFirst().id() >> GROUP_SHIFT);
-                rewrites[run].addWrites(runs.get(run));
+            for (int item = task * GROUPS_PER_TASK;
+                    item < Math.min(denseGroups.size(), (task + 1) * GROUPS_PER_TASK);
+                    item++) {
+                rewrites[item] =
+                        index.createRewrite(denseGroups.get(item).getFirst().id() >> GROUP_SHIFT);
+                rewrites[item].addWrites(denseGroups.get(item));
 
-                part.add(rewrites[run]);
+                part.add(rewrites[item]);
             }
             GroupRewrite.writeBlocks(part, log, log.getView(), this);
         });
-        for (int run = 0; run < rewrites.length; run++) {
-            if (rewrites[run].tryInstallBlock(index.locations)) {
-                index.countNewRows(rewrites[run].countNewRows());
+        for (int item = 0; item < rewrites.length; item++) {
+            if (rewrites[item].tryInstallBlock(index.locations)) {
+                index.countNewRows(rewrites[item].countNewRows());
             } else {
-                writeRecords(runs.get(run));
+                writeRecords(denseGroups.get(item));
             }
         }
     }

@@ -218,7 +218,7 @@ public final class KeyIndex {
     }
 
     /**
-     * As {@link #writeImage} for distinct rows. Where many consecutive ones are in one group, it packs that group at once, on all
+     * As {@link #writeImage} for distinct rows. Where many are in one group, it packs that group at once, on all
      * processors. That changes the addresses of the group's other rows too.
      */
     public void writeImages(List<RowWrite> writes) {
