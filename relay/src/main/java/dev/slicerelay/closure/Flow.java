@@ -229,7 +229,7 @@ sealed interface Flow {
             int parent = edge.domain.getOwner(value);
             // On a cycle, a sibling may have an office only through this child.
             boolean mayChange = parent != NOT_FOUND
-                    && (target.cycles.isMarked(parent) && isInternal()
+                    && ((target.cycles.isMarked(parent) && isInternal())
                             ? Math.max(oldSet, newSet) > EMPTY
                             : updater.mayChangeUnion());
             return mayChange ? parent : NOT_FOUND;
