@@ -14,6 +14,9 @@ import picocli.CommandLine;
             StatementsCase.class,
             SmallUpdatesCase.class,
             LargeValuesCase.class,
+            TerritoriesCase.class,
+            TreeCase.class,
+            ChainsCase.class,
             NewPartitionCase.class,
             UncapturedTablesCase.class
         })
