@@ -62,6 +62,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 ## Edges and office writes
 
 - [Feeding an edge](edge-feed.md)
+- [The speed of a move, a join and a failover at edges](edge-move.md)
 - [What an edge may know and say](edge-trust.md)
 - [Moves, read-only roles, and the console of a large fleet](fleet-operations.md)
 - [The outbox, its merged views and its upload](outbox.md)

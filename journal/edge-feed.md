@@ -57,8 +57,7 @@ over to an edge without its horizon needs a comparison.
 ## Staging an update
 
 An edge could write a move into its store while it arrives. It would then hold its write lock for the whole transfer, and a lost connection
-would cost a rebuild. It decodes the records as they arrive and applies them at the commit instead. So a move is not forwarded while it
-arrives, and it delays the edge's other offices by its time on the link plus the time to apply it.
+would cost a rebuild. The first design therefore applied everything at the commit. [The speed of a move](edge-move.md) later added early writes that can be undone.
 
 ## What the simulation found
 
@@ -69,6 +68,16 @@ arrives, and it delays the edge's other offices by its time on the link plus the
 - Three: an office existed only between the edge's position and the parent's head, and the edge reported it current without its rows.
 - One: an office behind a load balancer that mixed the edges of two regions kept asking for the process that had its transfer. The model now
   has one balancer for each scope.
+
+## The position that an edge reports
+
+The first design believed it. An edge could then name an office at a position from before that office joined its region, and receive its earlier rows and keys.
+An honest edge did the same if an office left and returned during its outage.
+
+| Option | Result |
+|---|---|
+| The parent signs each commit's offices, and the edge presents that | Rejected unbuilt. A signature for every batch, and an edge could still present an old one from before the office left and returned. |
+| The control log has the horizon at which each office joined | Built. It needs no state for an edge, and it also covers a relay whose control log is ahead of its batches. |
 
 ## Wrong guesses
 

@@ -355,7 +355,7 @@ final class FeedProducer implements AutoCloseable {
             Set<String> addedIds = new HashSet<>(ids);
             addedIds.removeAll(scope.getOffices().getAllSlots().keySet());
             join = current == null
-                    ? new Join(new JoinScan(parent, addedIds), nanoClock.getAsLong(), members, parentSlots)
+                    ? new Join(new JoinScan(parent, addedIds, nanoClock), nanoClock.getAsLong(), members, parentSlots)
                     : new Join(current.scan(), current.startNanos(), members, parentSlots);
             return true;
         }

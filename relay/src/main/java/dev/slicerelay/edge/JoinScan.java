@@ -1,5 +1,9 @@
 package dev.slicerelay.edge;
 
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import dev.slicerelay.store.memory.PackedArray;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.AssignedOffices;
@@ -22,15 +26,23 @@ import org.roaringbitmap.RoaringBitmap;
  * time in a large store. The result includes every row that they have at the last followed batch. One thread uses it at a time.
  */
 final class JoinScan implements AutoCloseable {
+    /** The parent's writer waits for a step, and a row whose set is a union of unions takes a thousand times as long as others. */
+    private static final long MAX_STEP_NANOS = Duration.ofMillis(5).toNanos();
+
+    private static final int MIN_RANGE_LENGTH = PackedArray.PAGE_LENGTH;
+
     private final ParentStore parent;
+    private final LongSupplier nanoClock;
     private final Scope scope;
     private final List<RoaringBitmap> rows;
     private BatchWindow.Pin pin;
     private int table;
     private int nextRow;
+    private int rangeLength = MIN_RANGE_LENGTH;
     private boolean isValid = true;
 
-    JoinScan(ParentStore parent, Set<String> officeIds) {
+    JoinScan(ParentStore parent, Set<String> officeIds, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.parent = parent;
         // A batch that gives an office another slot after the pin invalidates the scan.
         pin = parent.getLedger().pinHead();
@@ -59,7 +71,8 @@ final class JoinScan implements AutoCloseable {
     void runStep() {
         followBatches();
         parent.readHead(() -> {
-            int toRow = nextRow + Math.min(SliceView.RANGE_ROW_COUNT, Integer.MAX_VALUE - nextRow);
+            long startNanos = nanoClock.getAsLong();
+            int toRow = nextRow + Math.min(rangeLength, Integer.MAX_VALUE - nextRow);
             boolean isExact = getSlots().cardinality() <= ParentStore.MAX_SINGLY_SCANNED_COUNT;
             parent.scanRange(scope, getSlots(), table, nextRow, toRow, -1, (row, _) -> {
                 if (isExact
@@ -70,6 +83,12 @@ final class JoinScan implements AutoCloseable {
             boolean isTableComplete = toRow >= parent.getStore().getRowLimit(table);
             nextRow = isTableComplete ? 0 : toRow;
             table += isTableComplete ? 1 : 0;
+            boolean isSlow = nanoClock.getAsLong() - startNanos > MAX_STEP_NANOS;
+            // A range stays aligned to its length, so that the longest ones can use the store's indexes.
+            rangeLength = Math.clamp(
+                    Math.min(isSlow ? rangeLength / 2 : 2 * rangeLength, Integer.lowestOneBit(nextRow)),
+                    MIN_RANGE_LENGTH,
+                    SliceView.RANGE_ROW_COUNT);
         });
     }
 

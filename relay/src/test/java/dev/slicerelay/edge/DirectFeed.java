@@ -1,5 +1,7 @@
 package dev.slicerelay.edge;
 
+import dev.slicerelay.rules.Definition;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -93,7 +95,7 @@ public final class DirectFeed implements AutoCloseable {
                 64 << 20,
                 4096,
                 128 << 10,
-                0,
+                512 << 20,
                 2L << 30,
                 fileExecutor,
                 new SplittableRandom(1),
@@ -133,6 +135,17 @@ public final class DirectFeed implements AutoCloseable {
 
     public AssignedStore getEdgeStore() {
         return requireNonNull(edge.getPublished()).store();
+    }
+
+    /** Opens the parent's checkpoint from an earlier run, or returns false. */
+    public boolean tryOpenParent(Definition definition) {
+        if (parent.openCheckpoint(definition).equals(Position.NONE)) {
+            return false;
+        }
+        parent.applyPolicy(DeliveryPolicy.UNRESTRICTED);
+        confirmParent();
+        parent.awaitCheckpoint();
+        return true;
     }
 
     /** Commits the parent's load or batch at the next horizon. */

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures one edge of a chain with 20,000 offices in ten regions, and its parent's work for it, without a network. Arguments: a
- * directory and the row count. The edge serves a region that has a moved list, and then one that lacks it.
+ * directory and the row count. The edge serves a region that has a moved list, and then one that lacks it. A later run with the same
+ * arguments reuses the parent's checkpoint.
  */
 public final class EdgeBenchmark {
     private static final int LOADED_ROW_COUNT = 8000;
@@ -49,7 +50,7 @@ public final class EdgeBenchmark {
         }
     }
 
-    private void measureAll() {
+    private void loadParent() {
         feed.parent.beginRebuild(rows.createDefinition());
         for (int index = 0; index < rows.tables.size(); index++) {
             int table = index;
@@ -65,6 +66,13 @@ public final class EdgeBenchmark {
                                     .toList()));
         }
         feed.commitBatch();
+        feed.parent.awaitCheckpoint();
+    }
+
+    private void measureAll() {
+        if (!feed.tryOpenParent(rows.createDefinition())) {
+            loadParent();
+        }
         Move move = dataset.getMoves().getFirst();
         Set<Integer> loserRegions =
                 move.losers().stream().map(EdgeBenchmark::getRegion).collect(Collectors.toSet());
@@ -91,8 +99,8 @@ public final class EdgeBenchmark {
         measurePhase("first copy of region " + region, feed::connect);
         printSizes();
         measurePhase(
-                "3,000 batches of " + PEAK_BATCH_SIZE + " changes",
-                () -> IntStream.range(0, 3000).forEach(_ -> {
+                "1,000 batches of " + PEAK_BATCH_SIZE + " changes",
+                () -> IntStream.range(0, 1000).forEach(_ -> {
                     commitBatch(changes.createBatch(PEAK_BATCH_SIZE));
                     feed.awaitEdge();
                 }));
@@ -104,11 +112,11 @@ public final class EdgeBenchmark {
         }
         printSizes();
 
-        feed.disconnect();
+        disconnectEdge();
         IntStream.range(0, 60).forEach(_ -> commitBatch(changes.createBatch(100 * PEAK_BATCH_SIZE)));
         feed.advanceClock(Duration.ofMinutes(1));
         measurePhase("catch-up after 60 s of peak load", feed::connect);
-        feed.disconnect();
+        disconnectEdge();
         commitBatch(changes.createMove(move));
         commitBatch(changes.createBatch(PEAK_BATCH_SIZE));
         feed.advanceClock(Duration.ofMinutes(1));
@@ -117,6 +125,11 @@ public final class EdgeBenchmark {
         feed.awaitEdge();
         measurePhase("an office leaves", () -> changeOffices(officeIds.subList(1, officeIds.size())));
         measurePhase("an office joins", () -> changeOffices(officeIds));
+    }
+
+    private void disconnectEdge() {
+        feed.disconnect();
+        feed.runTasks(Long.MAX_VALUE);
     }
 
     private void changeOffices(List<String> officeIds) {
@@ -129,11 +142,14 @@ public final class EdgeBenchmark {
         feed.commitBatch();
     }
 
+    /** Plans and encodes the move, on all processors, for the half of the region's gainers that one of two edges has. */
     private void printGainers(Move move, int region, Position start) {
         Ledger ledger = requireNonNull(feed.edge.getPublished()).ledger();
-        LongSummaryStatistics bytes = move.gainers().stream()
+        List<Integer> gainers = move.gainers().stream()
                 .filter(office -> getRegion(office) == region)
-                .limit(9)
+                .toList();
+        long startNanos = System.nanoTime();
+        LongSummaryStatistics bytes = gainers.subList(0, gainers.size() / 2).parallelStream()
                 .mapToLong(office -> {
                     try (Plan plan = requireNonNull(ledger.planCatchUp(office.toString(), start))) {
                         return StoreBenchmark.encodePlan(ledger, plan);
@@ -141,7 +157,12 @@ public final class EdgeBenchmark {
                 })
                 .summaryStatistics();
         System.out.printf(
-                Locale.ROOT, "  a gainer's bytes: mean %,.0f, least %,d%n", bytes.getAverage(), bytes.getMin());
+                Locale.ROOT,
+                "  encoded for %d gainers in %.3f s; a gainer's bytes: mean %,.0f, least %,d%n",
+                bytes.getCount(),
+                (System.nanoTime() - startNanos) / 1e9,
+                bytes.getAverage(),
+                bytes.getMin());
     }
 
     private void printSizes() {
