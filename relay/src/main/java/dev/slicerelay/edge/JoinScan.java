@@ -1,9 +1,5 @@
 package dev.slicerelay.edge;
 
-import java.time.Duration;
-import java.util.function.LongSupplier;
-import dev.slicerelay.store.memory.PackedArray;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.AssignedOffices;
@@ -13,10 +9,13 @@ import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.store.memory.PackedArray;
 import dev.slicerelay.store.sets.OfficeSets;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;

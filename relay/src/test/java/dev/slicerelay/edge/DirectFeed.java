@@ -1,7 +1,5 @@
 package dev.slicerelay.edge;
 
-import dev.slicerelay.rules.Definition;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
@@ -20,6 +18,7 @@ import dev.slicerelay.protocol.FeedMessage;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.MessageCodec;
 import dev.slicerelay.replica.Replica;
+import dev.slicerelay.rules.Definition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
