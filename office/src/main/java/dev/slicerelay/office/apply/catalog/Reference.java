@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.catalog;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -22,6 +23,9 @@ public final class Reference {
     /** Identifies the referenced table and columns, which several foreign keys may share. */
     private final int target;
 
+    private final long targetHash;
+    private final int longColumn;
+
     private final RowReader childReader;
     private final RowReader parentReader;
     private final String parentName;
@@ -35,6 +39,8 @@ public final class Reference {
         parentName = schema.getTable(foreignKey.parentTable()).getDisplayName();
         target = targets.computeIfAbsent(
                 List.of(foreignKey.parentTable(), Set.copyOf(foreignKey.parentColumns())), _ -> index);
+        targetHash = Hashing.addLong(0, target);
+        longColumn = encoder.findLongColumn();
     }
 
     public static List<Reference> listReferences(Schema schema) {
@@ -80,11 +86,27 @@ public final class Reference {
 
     /** Returns the value by which a parent row is referenced, or null if it cannot be. */
     public byte @Nullable [] encodeParent(byte[] image) {
-        return encodeParent(parentReader.wrap(image));
+        return addTarget(encoder.encodeParent(parentReader.wrap(image)));
     }
 
-    public byte @Nullable [] encodeParent(Row row) {
-        return addTarget(encoder.encodeParent(row));
+    /** Returns 0 if a child row references nothing. Otherwise the result equals {@link #hashParent} of no row but its parent. */
+    public long hashChild(Row row) {
+        return longColumn < 0 ? hashValue(encoder.encodeChild(row)) : hashLong(row, longColumn);
+    }
+
+    /** Returns a 64-bit hash of the value by which a parent row is referenced, or 0 if it cannot be. */
+    public long hashParent(Row row) {
+        return longColumn < 0
+                ? hashValue(encoder.encodeParent(row))
+                : hashLong(row, foreignKey.parentColumns().getFirst());
+    }
+
+    private long hashValue(byte @Nullable [] value) {
+        return value == null ? 0 : Hashing.addBytes(targetHash, value, 0, value.length) | Long.MIN_VALUE;
+    }
+
+    private long hashLong(Row row, int column) {
+        return row.isNull(column) ? 0 : Hashing.addLong(targetHash, row.getLong(column)) | Long.MIN_VALUE;
     }
 
     private byte @Nullable [] addTarget(byte @Nullable [] value) {

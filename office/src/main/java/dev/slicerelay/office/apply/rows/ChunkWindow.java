@@ -4,6 +4,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
@@ -26,6 +27,10 @@ final class ChunkWindow {
     private final Schema schema;
     private final List<Message.Chunk> chunks = new ArrayList<>();
     private final List<RowBlock> blocks = new ArrayList<>();
+
+    /** They are reused, because the garbage of each window would cause a full collection. */
+    private final List<ChunkBuffers> buffers = new ArrayList<>();
+
     private long byteCount;
 
     ChunkWindow(Schema schema) {
@@ -49,7 +54,10 @@ final class ChunkWindow {
     }
 
     void addChunk(Message.Chunk chunk) {
-        RowBlock block = ChunkCodec.decodeChunk(schema, chunk);
+        if (buffers.size() == blocks.size()) {
+            buffers.add(new ChunkBuffers());
+        }
+        RowBlock block = ChunkCodec.openChunk(schema, chunk, buffers.get(blocks.size()));
         chunks.add(chunk);
         blocks.add(block);
         byteCount += block.getArray().length + (long) Long.BYTES * block.getColumnCount() * block.getRowCount();
@@ -60,6 +68,9 @@ final class ChunkWindow {
     }
 
     void clear() {
+        if (byteCount > 2 * MAX_BYTES) {
+            buffers.clear();
+        }
         chunks.clear();
         blocks.clear();
         byteCount = 0;

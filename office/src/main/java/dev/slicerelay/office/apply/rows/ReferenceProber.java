@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import dev.slicerelay.model.Hashing;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
@@ -82,7 +81,7 @@ final class ReferenceProber {
                     && !addedColumns.contains(reference.getForeignKey().parentColumns())) {
                 addedColumns.add(reference.getForeignKey().parentColumns());
                 for (int index = 0; index < rows.size(); index++) {
-                    var _ = addValue(reference.encodeParent(rows.getRow(index)));
+                    var _ = addValue(reference.hashParent(rows.getRow(index)));
                 }
             }
         }
@@ -96,7 +95,7 @@ final class ReferenceProber {
         int[] indexes = new int[rows.size()];
         int count = 0;
         for (int index = 0; index < rows.size(); index++) {
-            if (addValue(reference.encodeChild(rows.getRow(index)))) {
+            if (addValue(reference.hashChild(rows.getRow(index)))) {
                 indexes[count++] = index;
             }
         }
@@ -135,15 +134,14 @@ final class ReferenceProber {
         return true;
     }
 
-    /** Returns whether {@code value} is neither null nor known. */
-    private boolean addValue(byte @Nullable [] value) {
-        if (value == null) {
+    /** Returns whether {@code hash} is neither 0 nor known. */
+    private boolean addValue(long hash) {
+        if (hash == 0) {
             return false;
         }
         if (presentCount > presentHashes.length / 4 * 3) {
             clearValues();
         }
-        long hash = Hashing.hashBytes(value) | Long.MIN_VALUE;
         int mask = presentHashes.length - 1;
         int slot = (int) hash & mask;
         while (presentHashes[slot] != 0) {
