@@ -48,7 +48,7 @@ public final class KeyOrder {
         return new KeyOrder(collations.clone(), isDescending.clone(), false);
     }
 
-    /** Returns the order of the first {@code fieldCount} fields, which must be unique. No change may have a NULL in them. */
+    /** Returns the order of the first {@code fieldCount} fields. For a merge they must be unique, and no change may have a NULL in them. */
     public KeyOrder createPrefixOrder(int fieldCount) {
         return new KeyOrder(Arrays.copyOf(collations, fieldCount), Arrays.copyOf(isDescending, fieldCount), true);
     }

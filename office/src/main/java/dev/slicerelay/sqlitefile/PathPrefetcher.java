@@ -20,14 +20,37 @@ public final class PathPrefetcher {
     private final IntConsumer requests;
     private final Map<KeyOrder, TreePage> buffers = new HashMap<>();
     private final RecordReader entry = new RecordReader();
+    private final RecordReader value = new RecordReader();
+    private final RecordWriter writer = new RecordWriter();
     private final RawPage tablePage;
     /** By the root of a rowid table. */
     private final Map<Integer, Integer> leafDepths = new HashMap<>();
 
     private List<Search> searches = new ArrayList<>();
 
-    /** The next page on the path to {@code key}. {@code tableRoot} is 0 unless the search continues in a table, by rowid. */
-    private record Search(SavedKey key, int root, int pageNumber, int depth, int tableRoot) {}
+    /** An index whose entries start with {@code field} of its table's records. {@code order} is that of this field alone. */
+    public record Index(int rootPageNumber, KeyOrder order, int field) {}
+
+    /**
+     * Where a search continues once it has found its key.
+     *
+     * @param tableRoot if the b-tree is the unique index of a rowid table, the root of the table; otherwise 0
+     * @param indexes the indexes in which the row's values are searched
+     */
+    public record Continuation(int tableRoot, List<Index> indexes) {
+        public static final Continuation NONE = new Continuation(0, List.of());
+    }
+
+    /** The next page on the path to {@code key}. */
+    private record Search(SavedKey key, int root, int pageNumber, int depth, Continuation continuation) {
+        Search(SavedKey key, int root, Continuation continuation) {
+            this(key, root, root, 0, continuation);
+        }
+
+        Search descendTo(int child) {
+            return new Search(key, root, child, depth + 1, continuation);
+        }
+    }
 
     /** {@code requests} starts to read the page with a given number, and does not wait for it. */
     public PathPrefetcher(PageSource source, IntConsumer requests) throws IOException {
@@ -36,16 +59,12 @@ public final class PathPrefetcher {
         tablePage = new RawPage(pages);
     }
 
-    /**
-     * Adds the keys of {@code batch}, which is encoded for the b-tree at {@code rootPageNumber}.
-     *
-     * @param tableRoot if that b-tree is the unique index of a rowid table, the root of the table; otherwise 0
-     */
-    public void addKeys(RecordBatch batch, int rootPageNumber, int tableRoot) throws IOException {
+    /** Adds the keys of {@code batch}, which is encoded for the b-tree at {@code rootPageNumber}. */
+    public void addKeys(RecordBatch batch, int rootPageNumber, Continuation continuation) throws IOException {
         for (int index = 0; index < batch.cells.count; index++) {
             SavedKey key = new SavedKey(batch.cells.order);
             key.saveCell(batch.cells, index);
-            searches.add(new Search(key, rootPageNumber, rootPageNumber, 0, tableRoot));
+            searches.add(new Search(key, rootPageNumber, continuation));
             if (searches.size() == MAX_SEARCH_COUNT) {
                 readPaths();
             }
@@ -67,8 +86,8 @@ public final class PathPrefetcher {
             }
             for (Search search : level) {
                 TreePage.checkDepth(search.pageNumber, search.depth);
-                if (search.key.order.isIndex()) {
-                    advanceIndexSearch(search);
+                if (search.key.order.isIndex() || !search.continuation.indexes().isEmpty()) {
+                    advanceParsedSearch(search);
                 } else if (search.pageNumber == previousNumber
                         || search.depth != leafDepths.getOrDefault(search.root, -1)) {
                     // Of a table's leaves, only the first and the last requested are read, which waits for most others.
@@ -89,10 +108,10 @@ public final class PathPrefetcher {
         int child = Encoding.readInt(
                 tablePage.image, tablePage.getChildOffset(tablePage.searchRowid(search.key.highKeys[0])));
         pages.checkReference(child);
-        searches.add(new Search(search.key, search.root, child, search.depth + 1, 0));
+        searches.add(search.descendTo(child));
     }
 
-    private void advanceIndexSearch(Search search) throws IOException {
+    private void advanceParsedSearch(Search search) throws IOException {
         KeyOrder order = search.key.order;
         TreePage page = buffers.computeIfAbsent(
                 order, _ -> new TreePage(new PayloadStore(pages, order), new CellComparator(order)));
@@ -100,16 +119,34 @@ public final class PathPrefetcher {
             page.loadPage(search.pageNumber, search.depth == 0);
         }
         int found = page.searchKey(search.key);
-        if (!page.isLeaf && found < 0) {
-            searches.add(
-                    new Search(search.key, search.root, page.children[~found], search.depth + 1, search.tableRoot));
-        } else if (found >= 0 && search.tableRoot != 0) {
+        if (!page.isLeaf && (found < 0 || !order.isIndex())) {
+            searches.add(search.descendTo(page.children[found < 0 ? ~found : found]));
+        } else if (found >= 0 && !search.continuation.equals(Continuation.NONE)) {
             page.wrapRecord(found, entry);
-            int field = entry.getFieldCount() - 1;
-            if (entry.isInteger(field)) {
+            continueSearch(search.continuation);
+        }
+    }
+
+    /** Follows {@link #entry} to its row, or that row to its index entries. */
+    private void continueSearch(Continuation continuation) throws IOException {
+        int lastField = entry.getFieldCount() - 1;
+        if (continuation.tableRoot() != 0) {
+            if (entry.isInteger(lastField)) {
                 SavedKey rowid = new SavedKey(KeyOrder.ROWID);
-                rowid.saveAbbreviation(entry.getInteger(field), entry.getInteger(field));
-                searches.add(new Search(rowid, search.tableRoot, search.tableRoot, 0, 0));
+                rowid.saveInteger(entry.getInteger(lastField));
+                searches.add(new Search(rowid, continuation.tableRoot(), new Continuation(0, continuation.indexes())));
+            }
+            return;
+        }
+        for (Index index : continuation.indexes()) {
+            if (index.field() <= lastField) {
+                writer.startRecord();
+                writer.appendField(entry, index.field());
+                writer.finishRecord();
+                value.wrapRecord(writer.getBytes(), writer.getOffset(), writer.getLength());
+                SavedKey key = new SavedKey(index.order());
+                key.saveRecord(value, 1);
+                searches.add(new Search(key, index.rootPageNumber(), Continuation.NONE));
             }
         }
     }

@@ -7,27 +7,42 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PathPrefetcherTest {
     private static final int PAGE_SIZE = 512;
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "INTEGER PRIMARY KEY, name)",
-                "BIGINT PRIMARY KEY, name)",
-                "BIGINT PRIMARY KEY, name) WITHOUT ROWID"
-            })
-    void requestsThePagesThatSqliteNeedsInFewRounds(String definition, @TempDir Path directory) throws Exception {
+    @CsvSource(delimiter = '|', textBlock = """
+            INTEGER PRIMARY KEY, name)               | false
+            BIGINT PRIMARY KEY, name)                | false
+            BIGINT PRIMARY KEY, name) WITHOUT ROWID  | false
+            INTEGER PRIMARY KEY, name)               | true
+            BIGINT PRIMARY KEY, name)                | true
+            BIGINT PRIMARY KEY, name) WITHOUT ROWID  | true
+            """)
+    void requestsThePagesThatSqliteNeedsInFewRounds(String definition, boolean searchesIndex, @TempDir Path directory)
+            throws Exception {
         TestDatabase database = new TestDatabase(directory.resolve("test.db"), PAGE_SIZE);
         database.executeSql("CREATE TABLE item (id " + definition);
         database.insertSeries("item", 50_000, "2 * (n * 7919 % 50021), 'name ' || n");
+        database.executeSql("CREATE INDEX item_name ON item (name)");
+        Map<Long, Object> names = new HashMap<>();
+        database.queryRows("SELECT id, name FROM item").forEach(row -> names.put((Long) row.get(0), row.get(1)));
+        List<PathPrefetcher.Index> indexes = searchesIndex
+                ? List.of(new PathPrefetcher.Index(
+                        database.findRootPage("item_name"),
+                        TestRecords.createBinaryOrder(2).createPrefixOrder(1),
+                        1))
+                : List.of();
         long[] keys = LongStream.range(0, 100).map(number -> number * 997).toArray();
         boolean hasIndex = definition.equals("BIGINT PRIMARY KEY, name)");
         int tableRoot = database.findRootPage("item");
@@ -48,12 +63,12 @@ class PathPrefetcherTest {
                 requestedPages.set(page);
                 readCountsAtRequests.add(source.readCount);
             });
-            prefetcher.addKeys(batch, keyRoot, hasIndex ? tableRoot : 0);
+            prefetcher.addKeys(batch, keyRoot, new PathPrefetcher.Continuation(hasIndex ? tableRoot : 0, indexes));
             prefetcher.readPaths();
         }
 
-        assertThat(readCountsAtRequests).hasSizeBetween(3, 8);
-        assertThat(requestedPages.cardinality()).isLessThan(3 * keys.length);
+        assertThat(readCountsAtRequests).hasSizeBetween(3, searchesIndex ? 14 : 8);
+        assertThat(requestedPages.cardinality()).isLessThan((searchesIndex ? 5 : 3) * keys.length);
         byte[] content = Files.readAllBytes(database.file());
         for (int page = 2; page <= content.length / PAGE_SIZE; page++) {
             if (!requestedPages.get(page)) {
@@ -66,11 +81,21 @@ class PathPrefetcherTest {
                 .hasSizeLessThan(hasIndex ? 10 : 1);
         assertThat(Arrays.stream(keys).filter(key -> !isReadable(database, key + 500)))
                 .hasSizeGreaterThan(90);
+        long readableEntryCount = Arrays.stream(keys)
+                .filter(key -> names.containsKey(key)
+                        && isReadable(database, "SELECT 1 FROM item WHERE name = '" + names.get(key) + "' LIMIT 1"))
+                .count();
+        // Half of the keys are stored.
+        assertThat(readableEntryCount).isBetween(searchesIndex ? 40L : 0L, searchesIndex ? 50L : 0L);
     }
 
     private static boolean isReadable(TestDatabase database, long key) {
+        return isReadable(database, "SELECT name FROM item WHERE id = " + key);
+    }
+
+    private static boolean isReadable(TestDatabase database, String query) {
         try {
-            database.queryRows("SELECT name FROM item WHERE id = " + key);
+            database.queryRows(query);
             return true;
         } catch (SQLException e) {
             assertThat(e.getMessage()).contains("malformed");

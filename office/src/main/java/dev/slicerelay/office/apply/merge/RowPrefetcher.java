@@ -1,27 +1,22 @@
 package dev.slicerelay.office.apply.merge;
 
-import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
-import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.office.apply.sqlite.PageAccess;
 import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.sqlitefile.PathPrefetcher;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the stored rows of a small delivery from the disk together, before SQL takes the write lock and would read them one by one.
- * It does so only while the process has to read from a slow or busy disk, because it repeats the searches.
+ * Reads the pages of a small delivery from the disk together, before SQL takes the write lock and would read them one by one: the stored rows,
+ * and for inserts and deletes the index entries and the parents. It repeats SQL's searches, so it runs only for a delivery of many rows, or
+ * while the process has to read from a slow or busy disk.
  * It affects only speed, so it ignores its failures. Not thread-safe.
  */
 public final class RowPrefetcher {
@@ -80,9 +76,12 @@ public final class RowPrefetcher {
             previousReadBytes = readBytes;
             if (isCold) {
                 coldStartNanos = OptionalLong.of(System.nanoTime());
-                if (rowCount > MAX_SERIAL_ROW_COUNT || System.nanoTime() - slowEndNanos < 0 || queue.isContended()) {
-                    prefetchRows(schema, chunks, access.createPrefetcher());
-                }
+            }
+            // Earlier deliveries tell nothing about the leaves of indexes, which a merge leaves uncached and an update
+            // does not read.
+            if (rowCount > MAX_SERIAL_ROW_COUNT
+                    || (isCold && (System.nanoTime() - slowEndNanos < 0 || queue.isContended()))) {
+                prefetchRows(schema, chunks, access);
             }
         } catch (IOException | SQLException | RuntimeException e) {
             // Without a snapshot, the reads of the catalog may contradict each other after concurrent DDL.
@@ -99,7 +98,7 @@ public final class RowPrefetcher {
         coldStartNanos = OptionalLong.empty();
     }
 
-    private void prefetchRows(Schema schema, Iterable<Message.Chunk> chunks, PathPrefetcher paths)
+    private void prefetchRows(Schema schema, Iterable<Message.Chunk> chunks, PageAccess access)
             throws IOException, SQLException {
         long version = dialect.readCatalogVersion();
         if (catalog == null || version != catalogVersion) {
@@ -110,50 +109,37 @@ public final class RowPrefetcher {
         if (catalog == null) {
             return;
         }
+        PathPrefetcher paths = access.createPrefetcher();
+        PrefetchPlanner planner = new PrefetchPlanner(dialect, schema, catalog);
         ChunkBuffers buffers = new ChunkBuffers();
         RecordBatch batch = new RecordBatch();
+        Set<Integer> cachedRoots = new HashSet<>();
         for (Message.Chunk chunk : chunks) {
-            Table table = schema.getTable(chunk.table());
-            TableLayout layout = catalog.getLayout(dialect.getTableName(table));
-            TreeLayout tree =
-                    layout.findUniqueTree(layout.findFields(SqlText.getColumnNames(table, table.keyColumns())));
-            RecordEncoder encoder = tree == null ? null : createEncoder(table, layout, tree, chunk.operation());
-            if (tree == null || encoder == null || chunk.rowCount() == 0 || RowStub.findImage(chunk) != null) {
+            if (chunk.rowCount() == 0 || RowStub.findImage(chunk) != null) {
                 continue;
             }
-            int tableRoot =
-                    layout.tree().isKeyedByRowid() && !tree.isKeyedByRowid() ? catalog.getRootPage(layout.tree()) : 0;
             RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
-            for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
-                encoder.encodeBatch(rows, firstRow, batch);
-                paths.addKeys(batch, catalog.getRootPage(tree), tableRoot);
+            for (PrefetchPlanner.Lookup lookup : planner.planLookups(chunk.table(), chunk.operation())) {
+                for (int firstRow = 0;
+                        firstRow < rows.getRowCount() && !cachedRoots.contains(lookup.rootPageNumber());
+                        firstRow += batch.getRowCount()) {
+                    lookup.encoder().encodeBatch(rows, firstRow, batch);
+                    if (!addBatch(access, paths, batch, lookup)) {
+                        cachedRoots.add(lookup.rootPageNumber());
+                    }
+                }
             }
         }
         paths.readPaths();
     }
 
-    /** Returns an encoder of the keys of {@code tree}, or null if SQLite converts them. A delete has only the key columns. */
-    private @Nullable RecordEncoder createEncoder(
-            Table table, TableLayout layout, TreeLayout tree, Operation operation) {
-        List<Integer> keyFields = layout.findFields(SqlText.getColumnNames(table, table.keyColumns()));
-        List<FieldEncoder> encoders = new ArrayList<>();
-        for (int field : tree.getUniqueFields()) {
-            int position = keyFields.indexOf(field);
-            int index = operation == Operation.DELETE
-                    ? position
-                    : table.keyColumns().get(position);
-            Column column = table.columns().get(table.keyColumns().get(position));
-            if (tree.isKeyedByRowid()) {
-                return new RecordEncoder.Rowids(index, false);
-            }
-            if (!dialect.getRowStatements()
-                    .getCodec()
-                    .isExactType(column, layout.fields().get(field).type())) {
-                return null;
-            }
-            encoders.add(new FieldEncoder(
-                    dialect.getRowStatements().getCodec(), column, index, encoders.size(), layout.local()));
-        }
-        return new RecordEncoder.Entries(encoders, null, tree.order().createPrefixOrder(encoders.size()), false);
+    /** Returns false if a large batch has found all its pages in the page cache. */
+    private static boolean addBatch(
+            PageAccess access, PathPrefetcher paths, RecordBatch batch, PrefetchPlanner.Lookup lookup)
+            throws IOException, SQLException {
+        boolean isLarge = batch.getRowCount() > MAX_SERIAL_ROW_COUNT;
+        long readBytes = isLarge ? access.countDiskReadBytes() : 0;
+        paths.addKeys(batch, lookup.rootPageNumber(), lookup.continuation());
+        return !isLarge || access.countDiskReadBytes() > readBytes;
     }
 }
