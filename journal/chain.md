@@ -36,3 +36,7 @@ those tables, and the profile has three moves. A gainer then lacks nearly all of
 
 Even while no delivery arrived, 80 offices and the harness kept 1.6 of a machine's 4 cores busy. Three fifths of a quiet office's samples were its outbox, which polled every 10 ms for ten seconds after
 each write. With 50 ms between polls, 12 offices that each wrote 1.5 rows a second fell from 81 to 37 wake-ups and from 37 to 24 ms of CPU a second. That is one run each, on shared cores.
+
+## The second run
+
+Does a move now end, and which stage is the longest? How long do offices need after an edge dies, and after all edges restart?
