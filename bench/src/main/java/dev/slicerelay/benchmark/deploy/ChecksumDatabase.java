@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -147,8 +149,10 @@ final class ChecksumDatabase implements OfficeDatabase {
     }
 
     private final class EmptyOutbox implements OutboxReader {
+        /** Sleeps, because the polls of hundreds of clients would take a core from the machine's real offices. */
         @Override
         public long readVersion() {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(5));
             return 0;
         }
 

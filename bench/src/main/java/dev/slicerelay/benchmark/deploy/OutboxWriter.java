@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 /** A till that inserts writes into a SQLite office's outbox in an open loop, and observes their states. */
 final class OutboxWriter implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final int WAIT_PER_POLL_INTERVAL = 20;
     private static final Duration DECISION_TIMEOUT = Duration.ofMinutes(5);
 
     private final OfficeWriteMix mix;
@@ -41,10 +42,11 @@ final class OutboxWriter implements AutoCloseable {
         connection = database.connect();
         Queries.execute(connection, "PRAGMA busy_timeout = 60000");
         dueNanos = System.nanoTime() + mix.drawIntervalNanos();
-        task = new PeriodicTask(this::runStep, Duration.ZERO, POLL_INTERVAL);
+        task = new PeriodicTask(Duration.ZERO, this::runStep);
     }
 
-    private synchronized void runStep() throws SQLException {
+    /** Returns the delay until the next write or poll. Polls slow down with the wait, so that they take no cores from a move. */
+    private synchronized Duration runStep() throws SQLException {
         if (!pendingWrites.isEmpty() && hasNewCommit()) {
             collectDecisions();
         }
@@ -59,6 +61,13 @@ final class OutboxWriter implements AutoCloseable {
             }
             pendingWrites.add(new PendingWrite(writeId, write, Transaction.readClockMicros()));
         }
+        long delayNanos = stopped ? Long.MAX_VALUE : dueNanos - System.nanoTime();
+        PendingWrite oldest = pendingWrites.peek();
+        if (oldest != null) {
+            long waitNanos = 1000 * (Transaction.readClockMicros() - oldest.commitMicros());
+            delayNanos = Math.min(delayNanos, Math.max(POLL_INTERVAL.toNanos(), waitNanos / WAIT_PER_POLL_INTERVAL));
+        }
+        return Duration.ofNanos(delayNanos);
     }
 
     private boolean hasNewCommit() throws SQLException {

@@ -1,16 +1,18 @@
 package dev.slicerelay.benchmark.measure;
 
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a step repeatedly on its own thread. */
 public final class PeriodicTask implements AutoCloseable {
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().factory());
+    private final ExecutorService executor =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    private final CountDownLatch closed = new CountDownLatch(1);
     private final Future<?> future;
 
     /** Runs {@code step} now and then once a second. */
@@ -19,21 +21,27 @@ public final class PeriodicTask implements AutoCloseable {
     }
 
     public PeriodicTask(Figures.Step step, Duration initialDelay, Duration delay) {
-        future = executor.scheduleWithFixedDelay(
-                () -> runStep(step), initialDelay.toMillis(), delay.toMillis(), TimeUnit.MILLISECONDS);
+        this(initialDelay, () -> {
+            step.run();
+            return delay;
+        });
     }
 
-    private static void runStep(Figures.Step step) {
-        try {
-            step.run();
-        } catch (Exception e) {
-            throw new CompletionException(e);
-        }
+    /** {@code step} returns the delay until its next run. */
+    public PeriodicTask(Duration initialDelay, Callable<Duration> step) {
+        future = executor.submit(() -> {
+            Duration delay = initialDelay;
+            while (!closed.await(delay.toNanos(), TimeUnit.NANOSECONDS)) {
+                delay = step.call();
+            }
+            return delay;
+        });
     }
 
     /** Stops the task, and throws if a step has failed. */
     @Override
     public void close() {
+        closed.countDown();
         executor.close();
         if (future.state() == Future.State.FAILED) {
             throw new IllegalStateException("a periodic measurement failed", future.exceptionNow());
