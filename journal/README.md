@@ -11,6 +11,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Capture format: row images or keys](capture-format.md)
 - [Horizons, catalog states and batch reads](capture-horizons.md)
 - [One round trip for a horizon, and large batches](feed-pipelining.md)
+- [A bulk transaction through the relay](bulk-transactions.md)
 - [One history after a failover of the source](source-failover.md)
 - [Lost and pinned journal records](journal-integrity.md)
 - [The cost of a transaction that stays open](open-transaction.md)
@@ -56,7 +57,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Live deliveries to thousands of offices](many-sessions.md)
 - [Two releases on one protocol](protocol-versions.md)
 - [Pacing large transfers by the uplink's queueing delay](uplink-pacing.md)
-- [Warming up the code of a move](warm-up.md)
+- [Warming up a relay](warm-up.md)
 - [Continuing a transfer on any relay](transfer-progress.md)
 
 ## Edges and office writes

@@ -1,4 +1,4 @@
-# Warming up the code of a move
+# Warming up a relay
 
 ## Problem
 
@@ -26,3 +26,18 @@ branches, stay on one thread, and share no sorted rows.
 
 The warm-up took 32 CPU-s there, most of it the compiler's. So it runs only beside a store of 5 million rows, and each of its moves waits up to 5 s for the compiler to be idle.
 It does not cover sessions and TLS, which live traffic warms.
+
+## The first seconds with 5,000 sessions
+
+Lag was seconds for 20 to 30 s after a start. Profiled code took 2,600 µs for a delivery where optimized code takes 115, and the optimizing compiler shared the saturated cores.
+`ConnectedOfficesBenchmark` with 20 million rows, whose clients share the four cores; one run each:
+
+| JVM options | Lag p99 in each 10 s, s | Compiler, s | A delivery in the fourth interval, µs |
+|---|---|---|---|
+| Default | 5.5, 10.3, 10.2, 0.53 | 78 | 114 |
+| Lower thresholds, and unprofiled code while the compiler has a queue | 6.3, 4.5, 0.59, 0.39 | 78 | 105 |
+| Only the first compiler | 4.8, 7.9, 10.7, 7.8 | 3 | 1,877, because it never recovers |
+| **`FreqInlineSize=80`, `InlineSmallCode=800`, `MaxInlineLevel=6`** | 2.5, 0.69, 0.51, 0.49 | 34 | 115 |
+
+I expected less inlining to slow the closure and the encoders. In two alternating pairs of `MoveBenchmark`, third and fourth moves took 2.1–2.4 CPU-s for the closure and 2.0–2.2 for the chunks, against 2.0–2.3 and 2.0–2.3.
+The first move, without a warm-up, took 8.9 and 9.3 CPU-s in all, against 10.9 and 11.0.
