@@ -32,7 +32,7 @@ public final class KeyFilter {
     }
 
     private static int hashValue(long value) {
-        return (int) (value * 0x9E3779B97F4A7C15L >>> (Long.SIZE - HASH_BITS));
+        return (int) ((value * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HASH_BITS));
     }
 
     /** Adds an encoded key. */
