@@ -9,6 +9,7 @@ import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.OfficeWaiter;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.DeviceId;
@@ -90,6 +91,7 @@ final class VerifyCommand extends SourceCommand {
 
     @Override
     int runCommand(Source source) throws SQLException, InterruptedException {
+        Installation.requireInstalled(source);
         awaitActivation(source);
         FleetStatus fleet = FleetStatus.readAfterHandovers(source);
         RelayCommands relays = new RelayCommands(source, fleet);

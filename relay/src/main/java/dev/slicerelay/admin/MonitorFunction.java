@@ -31,12 +31,12 @@ import java.util.stream.Stream;
 record MonitorFunction(String name, String sql, Map<String, String> replacements) {
     static final String SCHEMA = "slicerelay_monitor";
 
-    private static final String HIDDEN = "(hidden from read-only roles)";
+    static final String HIDDEN = "(hidden from read-only roles)";
 
     /** Reports are JSON, in which a quote inside a string has a backslash. Not every encoding can convert them to jsonb. */
     private static final Map<String, String> REPORT_WITHOUT_MESSAGES = Map.of(
             "report",
-            "regexp_replace(report, '\"(error|detail|text)\":\"(?:[^\"\\\\]|\\\\.)+\"', '\"\\1\":\"" + HIDDEN
+            "regexp_replace(report, '\"(error|detail|text|slowPath)\":\"(?:[^\"\\\\]|\\\\.)+\"', '\"\\1\":\"" + HIDDEN
                     + "\"', 'g')");
 
     private static final Pattern COMMENT = Pattern.compile("(?m)^\\s*--.*$");
@@ -68,8 +68,7 @@ record MonitorFunction(String name, String sql, Map<String, String> replacements
                                 "announce-horizon",
                                 "find-covering-horizon",
                                 "has-move-tables",
-                                "read-moves",
-                                "read-deliveries"),
+                                "read-moves"),
                         Stream.of(
                                 loadFunction(Installation.class, "read-rules", Map.of("rules", "''", "bindings", "''")),
                                 loadFunction(Installation.class, "read-delivery-policy", Map.of("bindings", "NULL")),
@@ -77,6 +76,7 @@ record MonitorFunction(String name, String sql, Map<String, String> replacements
                                         Installation.class,
                                         "read-preparations",
                                         Map.of("progress", "CASE WHEN prepared THEN 'prepared' ELSE 'preparing' END")),
+                                loadFunction(FleetStatus.class, "read-deliveries", REPORT_WITHOUT_MESSAGES),
                                 loadFunction(ControlLog.class, "read-head", Map.of("installation_id", "0")),
                                 new MonitorFunction(
                                         "summarize_tokens",

@@ -215,8 +215,9 @@ public final class MoveHistory {
                 causes,
                 "waited %s for other offices on its machine",
                 report.apply().queuedMillis());
-        if (!report.apply().slowPath().isEmpty()) {
-            causes.add(report.apply().slowPath());
+        String slowPath = report.apply().slowPath();
+        if (!slowPath.isEmpty()) {
+            causes.add(slowPath.equals(MonitorFunction.HIDDEN) ? "slow path " + slowPath : slowPath);
         }
         return causes.toString();
     }

@@ -34,7 +34,8 @@ record StoredWarning(String kind, String text, @Nullable String laterKind) {
         @Override
         public Warning convert(StoredWarning stored) {
             String name = requireNonNullElse(stored.laterKind(), stored.kind());
-            return new Warning(Warning.Kind.fromName(name.toUpperCase(Locale.ROOT)), stored.text());
+            String text = stored.text().equals(MonitorFunction.HIDDEN) ? name + " " + stored.text() : stored.text();
+            return new Warning(Warning.Kind.fromName(name.toUpperCase(Locale.ROOT)), text);
         }
     }
 }

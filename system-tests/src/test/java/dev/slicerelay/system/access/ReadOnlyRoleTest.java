@@ -67,6 +67,8 @@ class ReadOnlyRoleTest {
         assertThat(runCommand(helpdesk, "status", "--office", "99").exitStatus())
                 .isEqualTo(2);
 
+        assertSlowPathIsHidden();
+
         office.stop();
         owner.execute("INSERT INTO customer VALUES (5000, 1)");
         assertThat(runCommand(helpdesk, "wait", "--all", "--timeout", "1s").exitStatus())
@@ -74,8 +76,24 @@ class ReadOnlyRoleTest {
         assertNothingElseIsReadable();
     }
 
+    /** The cause of a slow path can include an error message of SQLite, which quotes values. */
+    private void assertSlowPathIsHidden() {
+        await().atMost(ClusterFixture.TIMEOUT).untilAsserted(() -> {
+            owner.execute("""
+                    UPDATE slicerelay.large_delivery SET report = replace(report, '"slowPath":""', '"slowPath":"bad JSON path: secret"')""");
+            assertThat(runCommand(owner, "moves").requireSuccess()).contains("bad JSON path: secret");
+        });
+        assertThat(runCommand(helpdesk, "moves").requireSuccess())
+                .contains("slow path (hidden")
+                .doesNotContain("secret");
+        assertThat(helpdesk.queryRows("SELECT report FROM slicerelay_monitor.read_deliveries(0, 1000000)"))
+                .isNotEmpty()
+                .noneMatch(report -> report.contains("secret"));
+    }
+
     private void assertNothingElseIsReadable() {
         for (List<String> command : List.of(
+                List.of("verify"),
                 List.of("parked", "list"),
                 List.of("writes", "list"),
                 List.of("token", "list"),
@@ -84,9 +102,7 @@ class ReadOnlyRoleTest {
                 List.of("pause", "--all"),
                 List.of("uninstall"),
                 List.of("grant", "--read-only", role))) {
-            assertThat(runCommand(helpdesk, command.toArray(String[]::new)).exitStatus())
-                    .as("%s", command)
-                    .isEqualTo(2);
+            assertRefused(runCommand(helpdesk, command.toArray(String[]::new)), "connect as that role");
         }
         assertThatThrownBy(() -> helpdesk.execute("TABLE slicerelay.office_state"))
                 .hasStackTraceContaining("permission denied");
@@ -117,7 +133,7 @@ class ReadOnlyRoleTest {
 
         assertThat(runCommand(owner, "status", "--json").requireSuccess()).contains("secret");
         assertThat(runCommand(helpdesk, "status", "--json").requireSuccess())
-                .contains("\"error\":\"(hidden", "numeric_blob", "\"blocked\":true")
+                .contains("\"error\":\"(hidden", "numeric_blob (hidden", "\"blocked\":true")
                 .doesNotContain("secret");
         assertThat(helpdesk.queryRows("SELECT report FROM slicerelay_monitor.read_relays()")
                         .getFirst())
