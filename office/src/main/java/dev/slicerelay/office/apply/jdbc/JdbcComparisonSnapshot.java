@@ -67,7 +67,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     private volatile IndexCheck largeSliceCheck = IndexCheck.CHECKSUMS;
     private final MachineQueue queue = MachineQueue.forCurrentUser();
     private final AuditThrottle throttle =
-            new AuditThrottle(() -> largeSliceCheck == IndexCheck.CHECKSUMS && queue.isContended());
+            new AuditThrottle(() -> largeSliceCheck == IndexCheck.CHECKSUMS && !isClosed() && queue.isContended());
     private long storedRowCount;
     /** Whether the scan is looking for orphans and has found none. */
     private boolean orphanFree;
