@@ -319,7 +319,7 @@ final class LevelBuilder {
             writtenLeaf = new WrittenLeaf(payloads);
         }
         boolean hasSeparator = separatorCount > 0 && bounds[toIndex + 1] < bounds[toIndex];
-        writtenLeaf.loadCells(buffer, bounds, firstIndex, hasSeparator ? toIndex + 1 : toIndex, isContiguous);
+        writtenLeaf.wrapCells(buffer, bounds, firstIndex, hasSeparator ? toIndex + 1 : toIndex, isContiguous);
         isContiguous = true;
         for (int index = observers.size() - 1; index >= 0; index--) {
             writtenLeaf.rewindLookups();

@@ -20,6 +20,15 @@ public final class WrittenLeaf {
     private final SavedKey probe;
     private int position;
 
+    // The arguments of wrapCells.
+    private byte[] sourceBytes = {};
+    private int[] sourceBounds = {};
+    private int firstIndex;
+    private int endIndex;
+
+    /** Whether all cells are loaded. */
+    private boolean isComplete;
+
     /** Whether the previous leaf that the observers have seen directly precedes this one. */
     private boolean isContiguous;
 
@@ -38,14 +47,24 @@ public final class WrittenLeaf {
         probe = new SavedKey(order);
     }
 
-    /** Loads at least one cell, given in the layout of a {@link CellList}. */
-    void loadCells(byte[] source, int[] bounds, int fromIndex, int toIndex, boolean followsPreviousLeaf) {
+    /** Takes at least one cell, in the layout of a {@link CellList}. It loads only the last, since few look-ups may concern this leaf. */
+    void wrapCells(byte[] bytes, int[] bounds, int fromIndex, int toIndex, boolean followsPreviousLeaf) {
         isContiguous = followsPreviousLeaf;
-        int count = toIndex - fromIndex;
-        int start = bounds[toIndex];
+        sourceBytes = bytes;
+        sourceBounds = bounds;
+        firstIndex = fromIndex;
+        endIndex = toIndex;
+        loadCells(toIndex - 1);
+    }
+
+    private void loadCells(int fromIndex) {
+        int count = endIndex - fromIndex;
+        int start = sourceBounds[endIndex];
+        position = 0;
+        isComplete = fromIndex == firstIndex;
         cells.resetCells(count, order.isIndex());
-        System.arraycopy(source, start, cells.bytes, 0, bounds[fromIndex] - start);
-        CellList.shiftBounds(bounds, fromIndex, toIndex + 1, -start, cells.bounds, 0);
+        System.arraycopy(sourceBytes, start, cells.bytes, 0, sourceBounds[fromIndex] - start);
+        CellList.shiftBounds(sourceBounds, fromIndex, endIndex + 1, -start, cells.bounds, 0);
         cells.decodeFirstIntegers();
         for (int index = 0; !order.isIndex() && index < count; index++) {
             cells.highKeys[index] =
@@ -60,6 +79,11 @@ public final class WrittenLeaf {
 
     /** Looks up a rowid, or a value of the first field of an index. */
     public Lookup findInteger(long value) throws IOException {
+        Lookup result = searchInteger(value);
+        return completeCells(result) ? searchInteger(value) : result;
+    }
+
+    private Lookup searchInteger(long value) throws IOException {
         if (cells.hasFirstIntegers && (int) value == value) {
             position = cells.skipSmallerIntegers(position, (int) value);
             return classifyPosition(cells.getFirstInteger(position) == value);
@@ -74,7 +98,17 @@ public final class WrittenLeaf {
             return Lookup.UNKNOWN;
         }
         probe.saveRecord(key, fieldCount);
-        return findProbe(fieldCount);
+        Lookup result = findProbe(fieldCount);
+        return completeCells(result) ? findProbe(fieldCount) : result;
+    }
+
+    /** Loads the remaining cells, and returns true, if {@code result} depends on them. */
+    private boolean completeCells(Lookup result) {
+        if (isComplete || result == Lookup.LATER) {
+            return false;
+        }
+        loadCells(firstIndex);
+        return true;
     }
 
     private Lookup findProbe(int fieldCount) throws IOException {
