@@ -2,14 +2,14 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.PackedArray;
+import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.Scalar;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.sets.SetStore;
-import dev.slicerelay.store.sets.Worker;
-import java.util.List;
+import dev.slicerelay.store.sets.WorkerPool;
 
 /**
- * Updates the <em>marked</em> rows of one layer, which may depend on themselves, on the writer thread.
+ * Updates the <em>marked</em> rows of one layer, which may depend on themselves.
  *
  * <p>Rows on a cycle would keep each other's offices alive, so it deletes and re-derives. First, each row with an input that lost an
  * office is reduced to its inputs from earlier stages, which may retract further rows. Every remaining membership is then well-founded: it is
@@ -29,8 +29,8 @@ final class CycleEvaluator implements AutoCloseable {
 
     private final Scalar markCount;
 
-    private final RowSet invalidRows = new RowSet();
-    private final RowSet retractedRows = new RowSet();
+    private final RowQueue invalidRows = new RowQueue();
+    private final RowQueue retractedRows = new RowQueue();
     private final RowSet savedRows = new RowSet();
 
     /** Each modified row and the set that later stages still know it by. */
@@ -54,8 +54,8 @@ final class CycleEvaluator implements AutoCloseable {
         if (isMarked != isMarked(row)) {
             marks.setInt(row, isMarked ? 1 : 0);
             markCount.getAndAdd(isMarked ? 1 : -1);
-            invalidRows.remove(row);
-            retractedRows.remove(row);
+            invalidRows.removeRow(row);
+            retractedRows.removeRow(row);
             layer.cancelEvaluation(row);
             layer.invalidateRow(row, true);
         }
@@ -63,55 +63,33 @@ final class CycleEvaluator implements AutoCloseable {
 
     /** Implements {@link Layer#invalidateRow} for a marked row. */
     void invalidateRow(int row, boolean mayLose) {
-        invalidRows.add(row);
+        invalidRows.addRow(row);
         if (mayLose) {
-            retractedRows.add(row);
+            retractedRows.addRow(row);
         }
     }
 
     /** Reduces the rows that may lose offices to their external inputs, and returns whether there were any. */
     boolean retractRows() {
-        boolean hasWork = !retractedRows.isUnused();
-        retractedRows.drain(row -> evaluateRow(row, false));
-        return hasWork;
+        return evaluateRows(retractedRows, Layer.Evaluation.RETRACTION);
     }
 
     /** Evaluates the invalid rows, and returns whether there were any. */
     boolean deriveRows() {
-        boolean hasWork = !invalidRows.isUnused();
-        invalidRows.drain(row -> evaluateRow(row, true));
-        return hasWork;
+        return evaluateRows(invalidRows, Layer.Evaluation.DERIVATION);
     }
 
-    private void evaluateRow(int row, boolean usesInternalInputs) {
-        Worker writer = resources.getWorkers().getWriter();
-        int oldSet = layer.getSet(row);
-        layer.addInputs(row, usesInternalInputs, writer);
-        int newSet = writer.union().finishUnion(oldSet);
-        if (newSet == oldSet) {
-            return;
-        }
-        if (savedRows.add(row)) {
-            sets.retainSet(oldSet);
-            savedSets.add(((long) row << 32) | oldSet);
-        }
-        if (layer.isPublished()) {
-            layer.table.changes.recordSet(row, oldSet);
-        }
-        assignSet(row, oldSet, newSet);
-    }
-
-    private void assignSet(int row, int oldSet, int newSet) {
-        sets.retainSet(newSet);
-        layer.setsByRow.setInt(row, newSet);
-        propagateChange(layer.internalOutputs, row, oldSet, newSet);
-        sets.releaseSet(oldSet);
-    }
-
-    private static void propagateChange(List<Flow> flows, int row, int oldSet, int newSet) {
-        for (int index = 0; index < flows.size(); index++) {
-            flows.get(index).propagateChange(row, oldSet, newSet);
-        }
+    private boolean evaluateRows(RowQueue queue, Layer.Evaluation evaluation) {
+        return GroupEvaluator.runRound(layer, queue, resources.getWorkers(), group -> {
+            group.updateSets(evaluation);
+            for (int index = 0; index < group.getRowCount(); index++) {
+                if (savedRows.add(group.getRow(index))) {
+                    sets.retainSet(group.getOldSet(index));
+                    savedSets.add(((long) group.getRow(index) << 32) | group.getOldSet(index));
+                }
+            }
+            group.propagateChanges(layer.internalOutputs);
+        });
     }
 
     /** Passes the net changes to later stages. A row with unchanged members gets its old set id back. */
@@ -119,24 +97,40 @@ final class CycleEvaluator implements AutoCloseable {
         if (savedRows.isUnused()) {
             return;
         }
-        for (long index = 0; index < savedSets.size(); index++) {
-            int row = (int) (savedSets.get(index) >>> 32);
-            int savedSet = (int) savedSets.get(index);
-            int currentSet = layer.getSet(row);
-            if (!resources.getUnion().hasEqualMembers(savedSet, currentSet)) {
-                propagateChange(layer.getNotifiedExternalOutputs(), row, savedSet, currentSet);
-            } else if (savedSet != currentSet) {
-                assignSet(row, currentSet, savedSet);
-            }
-            sets.releaseSet(savedSet);
+        for (long first = 0; first < savedSets.size(); first += GroupEvaluator.MAX_ROW_COUNT) {
+            publishGroup(first, (int) Math.min(GroupEvaluator.MAX_ROW_COUNT, savedSets.size() - first));
         }
         savedRows.clear();
         savedSets.close();
         savedSets = resources.createSpillArray();
     }
 
+    private void publishGroup(long first, int count) {
+        SetChanges saved = new SetChanges(new int[count]);
+        boolean[] hasEqualMembers = new boolean[count];
+        WorkerPool workers = resources.getWorkers();
+        workers.processRanges(count, Prefetcher.GROUP_SIZE, (worker, start, end) -> {
+            for (int index = start; index < end; index++) {
+                long entry = savedSets.get(first + index);
+                saved.rows()[index] = (int) (entry >>> 32);
+                saved.oldSets()[index] = (int) entry;
+                saved.newSets()[index] = layer.getSet(saved.rows()[index]);
+                hasEqualMembers[index] = worker.union().hasEqualMembers((int) entry, saved.newSets()[index]);
+            }
+        });
+        new GroupEvaluator(layer, workers, saved.selectRows(index -> !hasEqualMembers[index]))
+                .propagateChanges(layer.getNotifiedExternalOutputs());
+        SetChanges equal =
+                saved.selectRows(index -> hasEqualMembers[index] && saved.oldSets()[index] != saved.newSets()[index]);
+        GroupEvaluator restored =
+                new GroupEvaluator(layer, workers, new SetChanges(equal.rows(), equal.newSets(), equal.oldSets()));
+        restored.storeSets();
+        restored.propagateChanges(layer.internalOutputs);
+        sets.replaceReferences(saved.oldSets(), new int[count], 0, count);
+    }
+
     void clearInvalidRows() {
-        invalidRows.clear();
+        invalidRows.takeRows().clear();
     }
 
     @Override

@@ -19,9 +19,6 @@ sealed interface Flow {
     /** Adds this flow's contribution to a row of the target to the union of {@code worker}. */
     void addInput(int row, Worker worker);
 
-    /** States that a marked row of the source has changed its set, and invalidates the rows that it contributes to. */
-    void propagateChange(int row, int oldSet, int newSet);
-
     /** Returns whether the flow lies on a cycle of layers. */
     default boolean isInternal() {
         return source().isInSameStage(target());
@@ -52,15 +49,6 @@ sealed interface Flow {
 
         /** Loads what {@link #visitTargets} reads for a chain of rows of the source. */
         default void prefetchTargets(Prefetcher rows) {}
-
-        @Override
-        default void propagateChange(int row, int oldSet, int newSet) {
-            Layer target = target();
-            visitTargets(
-                    row,
-                    targetRow -> target.invalidateRow(
-                            targetRow, target.needsRetraction(targetRow, oldSet, newSet, target.getWriter())));
-        }
     }
 
     /** A selected row is in the slice. */
@@ -172,11 +160,6 @@ sealed interface Flow {
             return worker.getMultisets(childSets.heap);
         }
 
-        /** Returns the value id whose multiset has the set of {@code child}, or {@link Slices#NOT_FOUND}. */
-        int findCountedValue(int child) {
-            return childSets.coversRow(child) ? edge.getValue(child) : NOT_FOUND;
-        }
-
         /** Returns the value id through which a row of the target receives sets, or {@link Slices#NOT_FOUND}. */
         int findValue(int row) {
             return mask != null && mask.getSet(row) == EMPTY ? NOT_FOUND : edge.domain.getValue(row);
@@ -188,11 +171,6 @@ sealed interface Flow {
             if (value != NOT_FOUND) {
                 getMultisets(worker).addUnion(handles().getInt(value), worker.union());
             }
-        }
-
-        @Override
-        public void propagateChange(int row, int oldSet, int newSet) {
-            replaceSet(findCountedValue(row), oldSet, newSet);
         }
 
         @Override

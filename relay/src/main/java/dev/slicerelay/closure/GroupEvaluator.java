@@ -6,11 +6,13 @@ import dev.slicerelay.store.sets.Worker;
 import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Evaluates one group of a layer's unmarked rows, on several threads if it is large.
+ * Evaluates one group of a layer's rows, on several threads if it is large.
  *
  * <p>The workers compute and store the rows' sets, and invalidate the rows that depend on them. They update the parents' multisets
  * partitioned by parent. The writer alone records the changes, for which it reads nothing but this group's arrays.
@@ -28,33 +30,52 @@ final class GroupEvaluator {
 
     private int rowCount;
 
-    private GroupEvaluator(Layer layer, WorkerPool workers, int[] rows) {
+    GroupEvaluator(Layer layer, WorkerPool workers, SetChanges group) {
         this.layer = layer;
         this.workers = workers;
-        this.rows = rows;
+        rows = group.rows();
+        oldSets = group.oldSets();
+        newSets = group.newSets();
         rowCount = rows.length;
-        oldSets = new int[rowCount];
-        newSets = new int[rowCount];
     }
 
-    static void evaluateRows(Layer layer, RowSet invalidRows, WorkerPool workers) {
+    /** Passes the present rows of {@code queue} to {@code step} in groups, and returns whether there were any. */
+    static boolean runRound(Layer layer, RowQueue queue, WorkerPool workers, Consumer<GroupEvaluator> step) {
+        if (queue.isUnused()) {
+            return false;
+        }
+        layer.reserveRows();
         IntArrayList group = new IntArrayList();
-        invalidRows.drain(row -> {
+        Runnable finishGroup = () -> {
+            step.accept(new GroupEvaluator(layer, workers, new SetChanges(group.toIntArray())));
+            group.clear();
+        };
+        queue.takeRows().drain(row -> {
             if (group.size() == MAX_ROW_COUNT) {
-                evaluateGroup(layer, group.toIntArray(), workers);
-                group.clear();
+                finishGroup.run();
             }
             group.add(row);
         });
-        evaluateGroup(layer, group.toIntArray(), workers);
+        finishGroup.run();
+        return true;
     }
 
-    private static void evaluateGroup(Layer layer, int[] rows, WorkerPool workers) {
-        GroupEvaluator evaluator = new GroupEvaluator(layer, workers, rows);
-        evaluator.updateSets();
-        if (evaluator.rowCount > 0) {
-            layer.internalOutputs.forEach(evaluator::propagateChanges);
-            layer.getNotifiedExternalOutputs().forEach(evaluator::propagateChanges);
+    int getRowCount() {
+        return rowCount;
+    }
+
+    int getRow(int index) {
+        return rows[index];
+    }
+
+    int getOldSet(int index) {
+        return oldSets[index];
+    }
+
+    /** Updates the multisets of {@code flows} and invalidates their targets, for the change of each row of the group. */
+    void propagateChanges(List<Flow> flows) {
+        for (int index = 0; rowCount > 0 && index < flows.size(); index++) {
+            propagateChanges(flows.get(index));
         }
     }
 
@@ -72,27 +93,30 @@ final class GroupEvaluator {
     /** Adds the sets of the children in [fromRow, toRow) to the reserved multisets of {@code flow}, and invalidates no row. */
     static void addToParents(Flow.ToParent flow, int fromRow, int toRow, WorkerPool workers) {
         GroupEvaluator evaluator = new GroupEvaluator(
-                flow.source(), workers, IntStream.range(fromRow, toRow).toArray());
+                flow.source(),
+                workers,
+                new SetChanges(IntStream.range(fromRow, toRow).toArray()));
         Arrays.fill(evaluator.oldSets, SetMultisets.NO_SET);
         flow.source().copySets(fromRow, toRow - fromRow, evaluator.newSets);
         evaluator.updateParents(flow, false);
     }
 
     /** Stores and records the new sets, and reduces the group to the rows that have one. */
-    private void updateSets() {
+    void updateSets(Layer.Evaluation evaluation) {
         SetChanges group = new SetChanges(rows, oldSets, newSets);
         boolean isCyclic = layer.isCyclic();
         workers.processRanges(rowCount, Prefetcher.GROUP_SIZE, (worker, start, end) -> {
-            layer.computeSets(group, start, end, worker);
+            layer.computeSets(group, evaluation, start, end, worker);
             if (!isCyclic) {
                 layer.storeSets(group, start, end);
             }
         });
+        if (isCyclic && evaluation == Layer.Evaluation.UNMARKED) {
+            deferLosses();
+        }
         // One row of the group may read the set of another.
         if (isCyclic) {
-            deferLosses();
-            workers.processRanges(
-                    rowCount, 4 * Prefetcher.GROUP_SIZE, (_, start, end) -> layer.storeSets(group, start, end));
+            storeSets();
         }
         boolean isPublished = layer.isPublished();
         int changedCount = 0;
@@ -107,6 +131,12 @@ final class GroupEvaluator {
             }
         }
         rowCount = changedCount;
+    }
+
+    void storeSets() {
+        SetChanges group = new SetChanges(rows, oldSets, newSets);
+        workers.processRanges(
+                rowCount, 4 * Prefetcher.GROUP_SIZE, (_, start, end) -> layer.storeSets(group, start, end));
     }
 
     /**

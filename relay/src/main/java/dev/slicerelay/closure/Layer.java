@@ -20,6 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Layer extends GraphNode implements AutoCloseable {
 
+    /** How a row's set is computed. {@link CycleEvaluator} explains the two steps for marked rows. */
+    enum Evaluation {
+        UNMARKED,
+        RETRACTION,
+        DERIVATION
+    }
+
     private static final int LOADED_ROWS_PER_TASK = 4096;
 
     final TableGraph table;
@@ -52,10 +59,7 @@ final class Layer extends GraphNode implements AutoCloseable {
     private final SetStore sets;
 
     /** The unmarked rows to evaluate. */
-    private RowSet invalidRows = new RowSet();
-
-    /** The rows of the present round of evaluation, and otherwise empty. */
-    private RowSet evaluatedRows = new RowSet();
+    private final RowQueue invalidRows = new RowQueue();
 
     /** The unmarked rows to evaluate once no row of the stage is invalid. */
     private final RowSet deferredRows = new RowSet();
@@ -185,7 +189,7 @@ final class Layer extends GraphNode implements AutoCloseable {
         if (cycles.isMarked(row)) {
             cycles.invalidateRow(row, mayLose);
         } else {
-            invalidRows.add(row);
+            invalidRows.addRow(row);
         }
     }
 
@@ -217,12 +221,12 @@ final class Layer extends GraphNode implements AutoCloseable {
     /** Invalidates the deferred rows, and returns whether there were any. */
     boolean resumeDeferredRows() {
         boolean hasRows = !deferredRows.isUnused();
-        deferredRows.drain(invalidRows::add);
+        deferredRows.drain(invalidRows::addRow);
         return hasRows;
     }
 
     void cancelEvaluation(int row) {
-        invalidRows.remove(row);
+        invalidRows.removeRow(row);
     }
 
     /** States that a cycle of references in this stage may have been closed or opened at {@code row}. */
@@ -234,15 +238,11 @@ final class Layer extends GraphNode implements AutoCloseable {
 
     /** Evaluates the invalid unmarked rows once, and returns whether there were any. */
     boolean evaluateRows() {
-        if (invalidRows.isUnused()) {
-            return false;
-        }
-        RowSet rows = invalidRows;
-        invalidRows = evaluatedRows;
-        evaluatedRows = rows;
-        reserveRows();
-        GroupEvaluator.evaluateRows(this, rows, resources.getWorkers());
-        return true;
+        return GroupEvaluator.runRound(this, invalidRows, resources.getWorkers(), group -> {
+            group.updateSets(Evaluation.UNMARKED);
+            group.propagateChanges(internalOutputs);
+            group.propagateChanges(getNotifiedExternalOutputs());
+        });
     }
 
     /** Continues a chain of rows to their set ids. */
@@ -256,17 +256,17 @@ final class Layer extends GraphNode implements AutoCloseable {
     }
 
     /** Allows concurrent {@link #storeSets} calls. A layer without seeds and inputs never stores a set. */
-    private void reserveRows() {
+    void reserveRows() {
         if (!seeds.isEmpty() || !inputs.isEmpty() || !intersections.isEmpty()) {
             setsByRow.reserveLength(Math.min(getRowLimit(), getCoveredRowLimit()));
         }
     }
 
-    /** Fills in the old and new sets of the unmarked rows of {@code group} in [start, end). */
-    void computeSets(SetChanges group, int start, int end, Worker worker) {
+    /** Fills in the old and new sets of the rows of {@code group} in [start, end). */
+    void computeSets(SetChanges group, Evaluation evaluation, int start, int end, Worker worker) {
         int[] rows = group.rows();
         Flow.ToChildren onlyInput = findOnlyInput();
-        if (onlyInput != null) {
+        if (onlyInput != null && evaluation == Evaluation.UNMARKED) {
             computeInheritedSets(onlyInput, group, start, end, worker);
             return;
         }
@@ -286,11 +286,12 @@ final class Layer extends GraphNode implements AutoCloseable {
         boolean isPublished = isPublished();
         for (int index = start; index < end; index++) {
             int oldSet = getSet(rows[index]);
-            addInputs(rows[index], true, worker);
+            int similarSet = oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]);
+            addInputs(rows[index], evaluation != Evaluation.RETRACTION, worker);
             group.oldSets()[index] = oldSet;
-            group.newSets()[index] = worker.union()
-                    .finishAcyclicUnion(
-                            oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
+            group.newSets()[index] = evaluation == Evaluation.UNMARKED
+                    ? worker.union().finishAcyclicUnion(similarSet)
+                    : worker.union().finishUnion(similarSet);
         }
     }
 
@@ -334,7 +335,7 @@ final class Layer extends GraphNode implements AutoCloseable {
     }
 
     /** Adds the row's seeds and inputs to the union of {@code worker}. */
-    void addInputs(int row, boolean usesInternalInputs, Worker worker) {
+    private void addInputs(int row, boolean usesInternalInputs, Worker worker) {
         if (table.index.getAddress(row) == RowImages.ABSENT) {
             return;
         }
@@ -373,7 +374,7 @@ final class Layer extends GraphNode implements AutoCloseable {
                     new SetChanges(IntStream.range(firstRow, alignedRow + end).toArray());
             for (int start = 0; start < group.rows().length; start += Prefetcher.GROUP_SIZE) {
                 int limit = Math.min(group.rows().length, start + Prefetcher.GROUP_SIZE);
-                computeSets(group, start, limit, worker);
+                computeSets(group, Evaluation.UNMARKED, start, limit, worker);
                 storeSets(group, start, limit);
             }
         });

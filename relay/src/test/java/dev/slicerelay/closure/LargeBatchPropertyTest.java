@@ -33,11 +33,11 @@ class LargeBatchPropertyTest {
     private final List<RandomDatabase.Write> writes = new ArrayList<>();
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    @CsvSource({"false, 0", "false, 1", "false, 2", "true, 0", "true, 1", "true, 2"})
     void incrementalClosureEqualsEvaluationFromScratch(
-            boolean keepsUnions, boolean selectsSubtrees, @TempDir Path directory) {
-        Random random = new Random(Boolean.hashCode(keepsUnions) * 31L + Boolean.hashCode(selectsSubtrees));
-        Definition definition = createDefinition(selectsSubtrees);
+            boolean keepsUnions, int recursiveRuleCount, @TempDir Path directory) {
+        Random random = new Random(Boolean.hashCode(keepsUnions) * 31L + Boolean.hashCode(recursiveRuleCount > 0));
+        Definition definition = createDefinition(recursiveRuleCount);
         IntStream.range(0, OFFICE_COUNT).forEach(id -> writeRow(definition, Entity.BRANCH, id));
         IntStream.range(0, LIST_COUNT).forEach(id -> writeRow(definition, Entity.PRICE_LIST, id, 0));
         IntStream.range(0, 300).forEach(id -> writeRow(definition, Entity.BRAND, id));
@@ -63,17 +63,20 @@ class LargeBatchPropertyTest {
         }
     }
 
-    /** With {@code selectsSubtrees}, a kind whose family has the id of an office is selected for it, with its descendants. */
-    private static Definition createDefinition(boolean selectsSubtrees) {
+    /** The first recursive rule selects each kind whose family has the id of an office, with its descendants. The second adds their ancestors. */
+    private static Definition createDefinition(int recursiveRuleCount) {
         Definition base = SyntheticFinvale.createDefinition();
         List<Rule> rules = new ArrayList<>(base.rules());
-        if (selectsSubtrees) {
+        if (recursiveRuleCount > 0) {
             int selfKey = base.schema().foreignKeys().stream()
                     .map(ForeignKey::name)
                     .toList()
                     .indexOf("kind_kind");
             rules.add(new Rule(Entity.KIND.ordinal(), new Rule.OfficeColumn(FAMILY_COLUMN), null, rules.size() + 1));
             rules.add(new Rule(Entity.KIND.ordinal(), new Rule.ChildOf(selfKey), null, rules.size() + 1));
+            if (recursiveRuleCount > 1) {
+                rules.add(new Rule(Entity.KIND.ordinal(), new Rule.ParentOf(selfKey), null, rules.size() + 1));
+            }
         }
         return new Definition(base.id(), base.schema(), 0, true, rules);
     }

@@ -28,6 +28,8 @@ public final class ReorganizationBenchmark {
         RETAIL,
         /** As {@link #RETAIL}, and one product and order in a thousand references another. */
         SELF_REFERENCES,
+        /** As {@link #RETAIL}, and each customer references its latest order, so that all customers lie on cycles. */
+        MUTUAL_REFERENCES,
         /** A recursive rule selects a tree with a fan-out of 5, whose rows are in random order. */
         TREE,
         /** Each row references its predecessor, and an office selects the latest row of a chain. */
@@ -59,19 +61,19 @@ public final class ReorganizationBenchmark {
 
     public static void main(String[] arguments) {
         var benchmark = new ReorganizationBenchmark(Path.of(arguments[0]), Long.parseLong(arguments[2]));
-        switch (Shape.valueOf(arguments[1])) {
-            case RETAIL -> benchmark.measureRetail(false);
-            case SELF_REFERENCES -> benchmark.measureRetail(true);
+        Shape shape = Shape.valueOf(arguments[1]);
+        switch (shape) {
+            case RETAIL, SELF_REFERENCES, MUTUAL_REFERENCES -> benchmark.measureRetail(shape);
             case TREE -> benchmark.measureTree();
             case CHAINS -> benchmark.measureChains();
         }
         benchmark.store.close();
     }
 
-    private void measureRetail(boolean hasSelfReferences) {
+    private void measureRetail(Shape shape) {
         int kinds = addTable(2000, id -> new long[] {id});
         int products = addTable(PRODUCT_COUNT, id -> new long[] {id, id % 2000, findReplacedId(id)});
-        int customers = addTable(size, id -> new long[] {id, id % OFFICE_COUNT});
+        int customers = addTable(size, id -> new long[] {id, id % OFFICE_COUNT, id});
         int orders = addTable(4 * size, id -> new long[] {id, id % size, findReplacedId(id)});
         int lines = addTable(16 * size, id ->
                 new long[] {id, id / 4, (long) (PRODUCT_COUNT * Math.pow(new SplittableRandom(id).nextDouble(), 3))});
@@ -88,7 +90,9 @@ public final class ReorganizationBenchmark {
         addKey(products, 1, kinds);
         addKey(lines, 2, products);
         addKey(prices, 2, products);
-        if (hasSelfReferences) {
+        if (shape == Shape.MUTUAL_REFERENCES) {
+            addKey(customers, 2, orders);
+        } else if (shape == Shape.SELF_REFERENCES) {
             addKey(products, 2, products);
             addKey(orders, 2, orders);
         }
@@ -117,7 +121,7 @@ public final class ReorganizationBenchmark {
                     1,
                     () -> LongStream.range(0, size)
                             .filter(id -> id % 100 < percent)
-                            .forEach(id -> writeRow(customers, id, (id + shift) % OFFICE_COUNT)));
+                            .forEach(id -> writeRow(customers, id, (id + shift) % OFFICE_COUNT, id)));
         }
     }
 
