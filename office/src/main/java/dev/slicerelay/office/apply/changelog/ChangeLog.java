@@ -9,8 +9,6 @@ import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.Operation;
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +16,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -105,7 +102,7 @@ public final class ChangeLog {
         // The delivery may remove a table, and give its name to another.
         names.stream().map(previous::get).filter(Objects::nonNull).forEach(tableIds::add);
         adoptedIds.clear();
-        List<LoggedChange> entries = new ArrayList<>();
+        List<String> unloggedNames = new ArrayList<>();
         for (Table table : next.tables()) {
             if (!tableIds.contains(table.id())) {
                 continue;
@@ -115,11 +112,15 @@ public final class ChangeLog {
                     adoptedIds.add(table.id());
                 }
             } else if (createsTable || !previous.containsValue(table.id())) {
-                long lastId = Math.max(entryTable.readLastId(), commitCount * IDS_PER_COMMIT + FIRST_ID_AFTER_COMMIT);
-                entries.add(LoggedChange.forWholeTable(lastId + entries.size() + 1, table.getDisplayName()));
+                unloggedNames.add(table.getDisplayName());
             }
         }
-        insertEntries(entries);
+        if (!unloggedNames.isEmpty()) {
+            EntryList entries = new EntryList(
+                    1 + Math.max(entryTable.readLastId(), commitCount * IDS_PER_COMMIT + FIRST_ID_AFTER_COMMIT));
+            unloggedNames.forEach(entries::addWholeTable);
+            insertEntries(entries);
+        }
         preparedSchema = next;
         return createsTable || !bindings.equals(previous);
     }
@@ -250,28 +251,29 @@ public final class ChangeLog {
         }
     }
 
-    private List<LoggedChange> listEntries(ChangeRecorder recorder, long commitCount) throws SQLException {
+    private EntryList listEntries(ChangeRecorder recorder, long commitCount) throws SQLException {
         ValueCodec codec = dialect.getRowStatements().getCodec();
-        long firstId = commitCount * IDS_PER_COMMIT;
-        List<LoggedChange> entries = new ArrayList<>();
+        EntryList entries = new EntryList(commitCount * IDS_PER_COMMIT);
         for (TableChanges changes : recorder.listTables()) {
             Table table = changes.getTable();
             String name = table.getDisplayName();
-            Map<ByteBuffer, Operation> effects = changes.reduceWrites();
+            NetChanges effects = changes.reduceWrites();
             if (changes.isWholeTable()
                     || entries.size() + effects.size() > MAX_KEYS_PER_COMMIT
                     || !tryReserveEntries(name, effects.size())) {
-                entries.add(LoggedChange.forWholeTable(firstId + entries.size(), name));
+                entries.addWholeTable(name);
                 maxEntryCounts.remove(name);
                 continue;
             }
             List<Column> columns = table.getColumns(table.keyColumns());
             RowReader reader = new RowReader(columns);
-            effects.forEach((key, operation) -> entries.add(new LoggedChange(
-                    firstId + entries.size(),
-                    name,
-                    KeyJson.formatKey(codec, columns, reader.wrap(key.array())),
-                    operation.name().toLowerCase(Locale.ROOT))));
+            entries.addPart(
+                    effects.size(),
+                    (id, index) -> new LoggedChange(
+                            id,
+                            name,
+                            KeyJson.formatKey(codec, columns, reader.wrap(effects.getKey(index))),
+                            effects.getOperationName(index)));
         }
         return entries;
     }
@@ -299,11 +301,9 @@ public final class ChangeLog {
         }
     }
 
-    private void insertEntries(List<LoggedChange> entries) throws SQLException {
-        for (LoggedChange entry : entries) {
-            if (entry.rowKey() == null) {
-                entryTable.deleteEntries(entry.tableName(), entry.id());
-            }
+    private void insertEntries(EntryList entries) throws SQLException {
+        for (LoggedChange entry : entries.listWholeTables()) {
+            entryTable.deleteEntries(entry.tableName(), entry.id());
         }
         entryTable.insertEntries(entries);
     }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Gatherers;
 
 /** The SQL of {@code slicerelay_change}, and of the table that binds the configured names. The caller provides the transaction. */
 final class ChangeTable {
@@ -80,9 +79,8 @@ final class ChangeTable {
 
     /** Inserts {@code entries}, which have consecutive ids, and notifies the listeners of a database that has any. */
     void insertEntries(List<LoggedChange> entries) throws SQLException {
-        for (List<LoggedChange> part : entries.stream()
-                .gather(Gatherers.windowFixed(ENTRIES_PER_STATEMENT))
-                .toList()) {
+        for (int start = 0; start < entries.size(); start += ENTRIES_PER_STATEMENT) {
+            List<LoggedChange> part = entries.subList(start, Math.min(entries.size(), start + ENTRIES_PER_STATEMENT));
             session.bindParameters(
                             getStatement("insert-entries"), part.getFirst().id(), formatEntries(part))
                     .execute();

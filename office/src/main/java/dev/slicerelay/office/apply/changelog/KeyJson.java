@@ -16,6 +16,7 @@ final class KeyJson {
             json.append(index == 0 ? "" : ",");
             switch (codec.encodeValue(columns.get(index), key, index)) {
                 case null -> json.append("null");
+                case Long number -> json.append('"').append(number.longValue()).append('"');
                 case byte[] bytes -> appendString(json, "\\x" + HexFormat.of().formatHex(bytes));
                 case Object value -> appendString(json, value.toString());
             }
@@ -29,8 +30,10 @@ final class KeyJson {
             char character = text.charAt(index);
             if (character < ' ') {
                 json.append("\\u").append(HexFormat.of().toHexDigits(character));
+            } else if (character == '"' || character == '\\') {
+                json.append('\\').append(character);
             } else {
-                json.append(character == '"' || character == '\\' ? "\\" : "").append(character);
+                json.append(character);
             }
         }
         json.append('"');

@@ -1,13 +1,8 @@
 package dev.slicerelay.office.apply.changelog;
 
-import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Operation;
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The writes of one transaction to one table, in order, until they exceed a limit. Not thread-safe. */
 final class TableChanges {
@@ -60,21 +55,7 @@ final class TableChanges {
         };
     }
 
-    /** Returns the net effect on each key, in the order of the first writes. */
-    Map<ByteBuffer, Operation> reduceWrites() {
-        Map<ByteBuffer, Operation> effects = new LinkedHashMap<>();
-        for (ByteReader input = new ByteReader(writes.toByteArray()); input.hasRemaining(); ) {
-            Operation operation = input.readEnum(Operation.values());
-            effects.merge(ByteBuffer.wrap(input.readBytes()), operation, TableChanges::combineOperations);
-        }
-        return effects;
-    }
-
-    private static @Nullable Operation combineOperations(Operation first, Operation second) {
-        return switch (first) {
-            case INSERT -> second == Operation.DELETE ? null : first;
-            case UPDATE -> second;
-            case DELETE -> second == Operation.DELETE ? first : Operation.UPDATE;
-        };
+    NetChanges reduceWrites() {
+        return new NetChanges(writes.getArray(), isWholeTable ? 0 : writeCount);
     }
 }

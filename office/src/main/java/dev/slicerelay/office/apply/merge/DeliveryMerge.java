@@ -24,12 +24,14 @@ import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.RecordBatch;
+import dev.slicerelay.sqlitefile.RecordReader;
+import dev.slicerelay.sqlitefile.RecordWriter;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
@@ -220,10 +222,24 @@ final class DeliveryMerge {
             throw new MergeDeclinedException(layout.getName(), "has been altered");
         }
         TableMerge table = addOwnTable(layout, LoggedChange.COLUMNS, List.of("change_id"));
+        RecordWriter writer = new RecordWriter();
+        RecordReader reader = new RecordReader();
         for (LoggedChange change : changes) {
-            table.putRow(
-                    change.id(),
-                    Fields.createRecord(Arrays.asList(null, change.tableName(), change.rowKey(), change.operation())));
+            writer.startRecord();
+            writer.appendNull();
+            appendText(writer, change.tableName());
+            appendText(writer, change.rowKey());
+            appendText(writer, change.operation());
+            table.putRow(change.id(), Fields.finishRecord(writer, reader));
+        }
+    }
+
+    private static void appendText(RecordWriter writer, @Nullable String text) {
+        if (text == null) {
+            writer.appendNull();
+        } else {
+            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+            writer.appendText(bytes, 0, bytes.length);
         }
     }
 
