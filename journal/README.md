@@ -103,6 +103,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [The comparison with logical replication](peer.md)
 - [Set-up and maintenance operations](breadth.md)
 - [The move at full size](full-size-move.md)
+- [A chain of 20,000 offices](chain.md)
 
 ## Tests and reviews
 

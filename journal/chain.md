@@ -39,4 +39,32 @@ each write. With 50 ms between polls, 12 offices that each wrote 1.5 rows a seco
 
 ## The second run
 
-Does a move now end, and which stage is the longest? How long do offices need after an edge dies, and after all edges restart?
+Does a move now end, and which stage is the longest? Commit d9d7739d had the [fixes at the edge](edge-feed.md) and [in the closure](list-move-closure.md), and the corrected profile.
+Relays kept up with peak load, and no edge was seen to change its relay needlessly. **The run has no result either: it was stopped seven minutes after its second move, and compared no office.**
+The times below come from the offices' delivery logs, and count from the first message at any office, which came a few seconds after the commit.
+
+| Seconds until half, 90% and all of the 3,230 offices had | The first message | The last chunk | Committed | The same for the machines |
+|---|---|---|---|---|
+| Move 1 | 3.2, 5.0, 6.9 | 19, 61, 113 | 46, 90, **178** | 87, 153, 178 |
+| Its inverse | 2.2, 3.6, 4.4 | 5, 10, 27 | 24, 54, **154** | 52, 89, 154 |
+| Move 2 | 3.0, 5.2, 7.7 | 12, 27, 52 | 40, 98, **146** | 72, 137, 146 |
+
+A gainer receives 17.6 MB and 1.1 million rows. An edge holds 44 million rows: 0.85 GB to copy, and after the moves 27 bytes a row in the store's memory and 64 on disk.
+
+**The office machines are the limit.** One merge takes 1.1 s on an idle machine, so 65 need 16 to 18 s on four cores. The sampled machines had no idle time and spent 33–45% in the kernel, but merges got only
+1.6 of the 4 cores:
+
+| Cores | Went to | Change |
+|---|---|---|
+| 0.7 | The harness, whose 80 tills and 320 checksum-only clients woke 10,000 times a second | They now sleep until they have work. |
+| 0.4 | The virtual machine's own agents, network tunnel and page compaction | |
+| The rest | The offices that were not merging. Of six profiled offices' samples, 28% were one routine audit, and 24% polled the outbox. | An audit now waits while large deliveries occupy the machine. |
+
+Two machines did not recover. The move had made their offices' catalog tables large enough for [arrival order](arrival-order.md), and each conversion stopped an office's deliveries for up to 45 s on those cores.
+Their files, about 13 GB, also no longer fitted a page cache of 6 GB. A periodic check now converts nothing within a minute of contention.
+
+An office that waits for its turn reads no answers to its writes, so it sent them again after 30 s and logged a warning. That is still so.
+
+## The third run
+
+Does the run end with exact offices, and what did those changes gain? How long do offices need after an edge dies, and after all edges restart?

@@ -151,3 +151,8 @@ In the slow move, 90% of the offices had their last chunk after 16.2 s as usual,
 A later profile at full size found the source saturated by the workload itself, with a run queue of 50 to 100, while all relays cost it 0.45 cores. Sampled journal reads had run
 for a median of 239 ms, two thirds of them waiting for `BufferContent`. But the writers' own statements had run for 149 ms, and about 110 of them were waiting too. A read that touched no more
 pages than one writer would thus gain a third, so reading several batches in one pass was not built. Once the source was warm, the p99 lag of checksum-only clients was 224 ms.
+
+## After the cheaper closure and merge
+
+The closure, the relay's warm-up, the uplink window, the merge's I/O, the prefetch of live deliveries and the capture triggers have changed. Which stage is now the longest, is the worst
+office's lag at peak load below a second, and does every move behind 1 Gbit/s now take about 20 s?

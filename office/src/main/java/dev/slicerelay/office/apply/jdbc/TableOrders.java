@@ -37,6 +37,9 @@ final class TableOrders {
     /** Varied by half either way, so that the offices which one move has enlarged do not convert their tables together. */
     private static final Duration CHECK_INTERVAL = Duration.ofMinutes(15);
 
+    /** A later check is skipped if the machine has had contention within this time, since a conversion stops the office's deliveries. */
+    private static final Duration QUIET_INTERVAL = Duration.ofMinutes(1);
+
     private final Dialect dialect;
     private final PageMerger merger;
     private final MachineQueue queue = MachineQueue.forCurrentUser();
@@ -48,6 +51,7 @@ final class TableOrders {
     private final Map<Long, String> declineReasons = new HashMap<>();
     private long checkedCatalogVersion = -1;
     private long nextCheckNanos = System.nanoTime();
+    private boolean isFirstCheck = true;
 
     /**
      * Creates an instance for the write connection {@code dialect}.
@@ -89,11 +93,15 @@ final class TableOrders {
         try {
             repairRowids(schema);
             if (allowsMerges && rowCount >= minRowCount && !isAudited && System.nanoTime() - nextCheckNanos >= 0) {
+                boolean isPostponed = !isFirstCheck && queue.wasContendedWithin(QUIET_INTERVAL.toMillis());
+                isFirstCheck = false;
                 long intervalNanos = CHECK_INTERVAL.toNanos();
                 nextCheckNanos = System.nanoTime()
                         + intervalNanos / 2
                         + ThreadLocalRandom.current().nextLong(intervalNanos);
-                convertScatteredTables(schema);
+                if (!isPostponed) {
+                    convertScatteredTables(schema);
+                }
             }
         } catch (SQLException e) {
             reportFailure(e);
