@@ -6,7 +6,7 @@ import java.util.Arrays;
 /**
  * Cells in their stored form, whose payloads may continue on overflow pages. Most entries of an index leaf are only copied, so their keys
  * are decoded on demand. If all start with an integer of one size, those integers are decoded at once: scanning them takes half the time of
- * a search that decodes, whose branches are mispredicted (journal/merge-cpu.md).
+ * a search that decodes, whose branches are mispredicted (journal/merge-floor.md).
  */
 abstract class StoredCells extends CellList {
     /** Lets a cell's header be parsed before its end is compared with the end of the cells. */
