@@ -11,7 +11,6 @@ import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.sqlitefile.PathPrefetcher;
 import dev.slicerelay.sqlitefile.PathPrefetcher.Continuation;
-import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +34,7 @@ final class PrefetchPlanner {
         this.catalog = catalog;
     }
 
-    List<Lookup> planLookups(int tableIndex, Operation operation) throws IOException, SQLException {
+    List<Lookup> planLookups(int tableIndex, Operation operation) throws SQLException {
         Table table = schema.getTable(tableIndex);
         TableLayout layout = getLayout(table);
         List<Lookup> lookups = new ArrayList<>();
@@ -68,7 +67,7 @@ final class PrefetchPlanner {
     }
 
     private void addInsertLookups(List<Lookup> lookups, int tableIndex, List<TreeLayout> indexes)
-            throws IOException, SQLException {
+            throws SQLException {
         Table table = schema.getTable(tableIndex);
         List<Integer> columnFields = getLayout(table)
                 .findFields(table.columns().stream().map(Column::name).toList());
@@ -119,7 +118,7 @@ final class PrefetchPlanner {
             TreeLayout tree,
             List<Integer> columns,
             Continuation continuation)
-            throws IOException, SQLException {
+            throws SQLException {
         ValueCodec codec = dialect.getRowStatements().getCodec();
         TableLayout layout = getLayout(table);
         List<FieldEncoder> encoders = new ArrayList<>();

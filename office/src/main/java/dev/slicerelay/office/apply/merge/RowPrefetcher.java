@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Map;
+import java.util.EnumMap;
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -113,11 +116,13 @@ public final class RowPrefetcher {
         PrefetchPlanner planner = new PrefetchPlanner(dialect, schema, catalog);
         ChunkBuffers buffers = new ChunkBuffers();
         RecordBatch batch = new RecordBatch();
-        Set<Integer> cachedRoots = new HashSet<>();
+        // A delete also reads index entries, so the cached rows of an update tell nothing about it.
+        Map<Operation, Set<Integer>> cachedRootsByOperation = new EnumMap<>(Operation.class);
         for (Message.Chunk chunk : chunks) {
             if (chunk.rowCount() == 0 || RowStub.findImage(chunk) != null) {
                 continue;
             }
+            Set<Integer> cachedRoots = cachedRootsByOperation.computeIfAbsent(chunk.operation(), _ -> new HashSet<>());
             RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
             for (PrefetchPlanner.Lookup lookup : planner.planLookups(chunk.table(), chunk.operation())) {
                 for (int firstRow = 0;
