@@ -3,7 +3,7 @@
 ## Problem
 
 On the fleet, the last machines had 10 to 12 moving offices on four cores ([the move at full size](full-size-move.md)). Their counters show where
-7.1 s went: they idled for 1.2 s, live deliveries took about 3.5 CPU-s, and each mover 1.9. For 5 s, a mover may take about 1.1. **This is missed: the changes
+7.1 s went, by estimate: they idled for 1.2 s, live deliveries took about 3.5 CPU-s, and each mover 1.9. For 5 s, a mover may take about 1.1. **This is missed: the changes
 below save 15%.** [The CPU time of a merge](merge-cpu.md) has the earlier ones.
 
 ## Method
@@ -43,7 +43,7 @@ in all, for 1.0 CPU-s. Alternating runs of eight offices were abandoned, because
 
 ## What stands in the way
 
-A later gain on a busy host, in ms, before the last two changes:
+A later gain on a busy host, grouped approximately from a profile after the first four changes:
 
 | | ms |
 |---|---|
@@ -75,11 +75,11 @@ Halving the time needs native code, or fewer leaves: pages of 2 KiB save 8% of a
 | A warm-up on a scratch database after each start ([patch](patches/merge-warm-up.patch)) | The first gain after a restart took 2.35 CPU-s in place of 2.75, where later ones took 1.8 to 2.0 (rough). It still compiled 460 methods that run once for each chunk or request. Every office then stays 10 MiB larger, and its peak 3 MiB. |
 | Higher compile thresholds for the merge's packages; compiling them in the foreground | No gain above the noise |
 | An AOT cache | Not built. In JDK 25 it holds no compiled code, and the compiler is half of the first move's extra 0.8 s. [JVM start-up](jvm-start-up.md) has its other costs. |
-| Merging while the chunks arrive | Not built. The last machines idled for 1.2 s, of which 0.75 preceded the first message, so at most 0.3 s remain to gain. Only the 55 ms of sorting need no lock, and an office that waits for a paced transfer would hold a turn. |
+| Merging while the chunks arrive | Not built. The last machines idled for 1.2 s, of which about 0.75 preceded the first message and some followed the last merges, so about 0.3 s remain to gain. Only the 55 ms of sorting need no lock, and an office that waits for a paced transfer would hold a turn. |
 | Table leaves with `O_DIRECT` | No gain, and live deliveries read them next |
 | Parsing in two passes without branches; forced inlining of twelve more methods; AVX2 copies | 0 to 4% slower |
 
-The wrong guess was that the sum of the profile's removable entries, over 40%, would be the saving. Much of their time was cache misses and mispredicted branches, which moved to
+The wrong guess was that the sum of the profile's removable entries, over 40%, would be the saving. Much of their time was probably cache misses and mispredicted branches, which moved to
 the code that replaced them.
 
 ## Memory

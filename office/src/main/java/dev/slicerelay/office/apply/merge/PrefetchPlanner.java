@@ -66,8 +66,7 @@ final class PrefetchPlanner {
         return lookups;
     }
 
-    private void addInsertLookups(List<Lookup> lookups, int tableIndex, List<TreeLayout> indexes)
-            throws SQLException {
+    private void addInsertLookups(List<Lookup> lookups, int tableIndex, List<TreeLayout> indexes) throws SQLException {
         Table table = schema.getTable(tableIndex);
         List<Integer> columnFields = getLayout(table)
                 .findFields(table.columns().stream().map(Column::name).toList());

@@ -1,8 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Map;
-import java.util.EnumMap;
-import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -11,13 +8,16 @@ import dev.slicerelay.office.apply.sqlite.PageAccess;
 import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.sqlitefile.PathPrefetcher;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
