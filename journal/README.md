@@ -34,6 +34,8 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [A parallel build and closure](parallel-closure.md)
 - [A store of packed blocks and packed arrays](packed-store.md)
 - [The closure of a list's move](list-move-closure.md)
+- [Unions of unions in a chain of stores](nested-unions.md)
+- [Self-references, trees and chains](cyclic-stages.md)
 - [A relay's backlog: read ahead, and keep every horizon](journal-backlog.md)
 - [A relay's memory](relay-memory.md)
 - [A ledger with no state per office](ledger.md)

@@ -30,7 +30,7 @@ the 1.2 CPU-seconds of the aim.
 
 | Option | Result |
 |---|---|
-| **Derive a parent's set from its children's changes** (`SetUpdater`) | Kept. See below. |
+| **Derive a parent's set from its children's changes** (`SetUpdater`) | Kept at first, and replaced in the second pass. Commit 6850825c has it. |
 | Memoize transitions of equal sets | Kept only for the change that all products share: each list is projected onto the lost offices once. The products' own sets all differ. |
 | Exact counters for every kind and brand | Not built. They would replace the search, which is 30% of a move, but add 1.5 bytes a row of memory and up to 3 of disk by calculation. The disk has 5 to spare, less its garbage. |
 | A second bitmap, of the offices that at least two children have | Not built. By calculation it saves 20% for 0.4 bytes a row. It is the next thing to try. |
@@ -60,3 +60,23 @@ copied each page that the checkpoint had not reached, under one monitor. Peak lo
 A batch that needs more than 4,096 copies now cancels a periodic checkpoint, at most twice in a row. With a checkpoint started just before it, in adjacent runs, a move took
 **9.1 and 6.5 s** if the checkpoint continued, and **2.8 s** if it yielded. That is one sample, and a third move, whose checkpoint could not yield, took 4.8 s. The cost is that a crash may replay up to three
 intervals of the journal in place of one. Writing the pages without a copy would need a redo log, which the journal is not for the key graph.
+
+## A second pass: counters, and no serial steps
+
+A profile of the search showed 36% of a move in it, and 11% in reading the children's bitmaps again.
+
+| Change | Result |
+|---|---|
+| **Counters for a parent with more than four bitmaps of its own children.** It is evaluated only if a counter reaches or leaves zero, which holds for a third of them at most. | Replaces `SetUpdater`. Alone it gained little: 4.8–5.3 CPU-seconds on a busy host, against 5.0–5.3. It costs 1.8 bytes a row of memory and 1.7 of disk after the build. |
+| Update the counters and find the zeros in one pass; overwrite a multiset's entry in place; update parents in the order of their memory; a larger cache of decoded lists | Together 3.3–3.4 CPU-seconds on a quiet host. Not measured alone. |
+| Workers invalidate the dependent rows, and the writer records only a row and its old set | Four cores are 95% busy. |
+| Decode a dense range of a packed array at once, and inherit sets without a union | In a territory move, computing sets fell from 23% to 12% of the samples. |
+
+The guess for counters was 1.6 CPU-seconds. An update reads 12 to 16 cache lines of counters and 8 of the child's two bitmaps, and takes about 1.2 µs.
+
+MOVES
+
+The aim of 0.3 s on 8 cores is missed. What remains is the parents' counters (35%), the products' unions (32%) and the change set (17%), and a quarter of all of it is waiting for memory. The
+design that would avoid those writes is in [unions of unions](nested-unions.md#the-design-to-try-next). A process's first move still takes 9 CPU-seconds if nothing has warmed the compiler.
+
+A territory move costs about 0.9 µs of CPU for each moved row. A third of that replaces one office by another in a product's multiset, which is a cache miss for each order line.

@@ -123,7 +123,7 @@ final class CycleEvaluator implements AutoCloseable {
         SetChanges equal =
                 saved.selectRows(index -> hasEqualMembers[index] && saved.oldSets()[index] != saved.newSets()[index]);
         GroupEvaluator restored =
-                new GroupEvaluator(layer, workers, new SetChanges(equal.rows(), equal.newSets(), equal.oldSets()));
+                new GroupEvaluator(layer, workers, new SetChanges(equal.rows(), /* oldSets= */ equal.newSets(), /* newSets= */ equal.oldSets()));
         restored.storeSets();
         restored.propagateChanges(layer.internalOutputs);
         sets.replaceReferences(saved.oldSets(), new int[count], 0, count);

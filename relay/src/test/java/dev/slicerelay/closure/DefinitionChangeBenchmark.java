@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 
 /**
  * Measures changes of the definition of a store of {@link SyntheticFinvale} rows, between batches at the peak rate. Arguments: a
- * directory, the row count and the office count. {@code -Dbenchmark.rate=N} sets the changes per second.
+ * directory, the row count and the office count. {@code -Dbenchmark.rate=N} sets the changes per second, and {@code -Dbenchmark.changes=TEXT} selects the changes whose name has that text.
  */
 public final class DefinitionChangeBenchmark {
     private static final long CHANGES_PER_SECOND = Long.getLong("benchmark.rate", 12_000);
@@ -47,10 +47,12 @@ public final class DefinitionChangeBenchmark {
         IntStream.range(0, 300).forEach(_ -> commitBatch(1000));
         System.out.printf(Locale.ROOT, "loaded: %.1f bytes per row%n", computeBytesPerRow());
         Map<String, Definition> changes = new LinkedHashMap<>();
-        changes.put("customer's foreign key", dropLastForeignKey(Entity.CUSTOMER));
+        changes.put("customer's foreign key", dropForeignKey(Entity.CUSTOMER, Entity.BRANCH));
         changes.put("predicate on price", addFilter(Entity.PRICE));
         changes.put("predicate on customer", addFilter(Entity.CUSTOMER));
-        changes.put("order_line's foreign key to product", dropLastForeignKey(Entity.ORDER_LINE));
+        changes.put("order_line's foreign key to product", dropForeignKey(Entity.ORDER_LINE, Entity.PRODUCT));
+        changes.put("price's foreign key to product", dropForeignKey(Entity.PRICE, Entity.PRODUCT));
+        changes.keySet().removeIf(name -> !name.contains(System.getProperty("benchmark.changes", "")));
         for (boolean isPrepared : List.of(true, true, true, false)) {
             changes.forEach((name, definition) -> {
                 measureChange("change " + name, definition, isPrepared);
@@ -105,12 +107,12 @@ public final class DefinitionChangeBenchmark {
     }
 
     /** A copy of a key to the currencies, which needs no edge, takes its index. The indexes in the rules therefore stay valid. */
-    private Definition dropLastForeignKey(Entity entity) {
+    private Definition dropForeignKey(Entity child, Entity parent) {
         List<ForeignKey> keys = new ArrayList<>(base.schema().foreignKeys());
         ForeignKey dropped = keys.stream()
-                .filter(key -> key.childTable() == entity.ordinal())
-                .toList()
-                .getLast();
+                .filter(key -> key.childTable() == child.ordinal() && key.parentTable() == parent.ordinal())
+                .findFirst()
+                .orElseThrow();
         keys.set(
                 keys.indexOf(dropped),
                 keys.stream()

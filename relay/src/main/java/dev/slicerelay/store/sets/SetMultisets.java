@@ -30,8 +30,8 @@ public final class SetMultisets {
     /** A union pays a cache miss for each stored set of a list, and none for a set of one office. A store that keeps unions bounds their weight instead. */
     private static final int MAX_LISTED_STORED_SETS = 40;
 
-    /** Shared sets stay cached. The counters of more sets than this that are not shared are smaller than those sets, and are read faster. */
-    private static final int MAX_LISTED_UNSHARED_SETS = 4;
+    /** Shared sets stay cached. The counters of more bitmaps than this that are not shared are smaller than those bitmaps, and are read faster. */
+    private static final int MAX_LISTED_UNSHARED_BITMAPS = 4;
 
     private final SetStore sets;
     private final int workerIndex;
@@ -169,13 +169,13 @@ public final class SetMultisets {
         }
         int storedCount = 0;
         int unsharedCount = 0;
-        for (int index = 0; length > MAX_LISTED_UNSHARED_SETS && index < length; index++) {
+        for (int index = 0; length > MAX_LISTED_UNSHARED_BITMAPS && index < length; index++) {
             if (entries[index] >= SetStore.FIRST_STORED_SET) {
                 storedCount++;
-                unsharedCount += sets.isShared(entries[index]) ? 0 : 1;
+                unsharedCount += sets.isBitmap(entries[index]) && !sets.isShared(entries[index]) ? 1 : 0;
             }
         }
-        return storedCount > MAX_LISTED_STORED_SETS || unsharedCount > MAX_LISTED_UNSHARED_SETS;
+        return storedCount > MAX_LISTED_STORED_SETS || unsharedCount > MAX_LISTED_UNSHARED_BITMAPS;
     }
 
     /** Returns the length at which a list is about as large as the smallest useful counters. */

@@ -139,6 +139,10 @@ public final class SetStore implements OfficeSets {
         return getWeight(set) > 1;
     }
 
+    boolean isBitmap(int storedSet) {
+        return (getDescriptor(storedSet) & FORM_MASK) == BITMAP;
+    }
+
     /** Returns 0 for a set that is not stored, and for a negative id. */
     int getWeight(int set) {
         return set >= FIRST_STORED_SET ? getDescriptor(set) >>> WEIGHT_SHIFT : 0;

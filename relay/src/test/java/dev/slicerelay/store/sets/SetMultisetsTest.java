@@ -83,6 +83,21 @@ class SetMultisetsTest {
         assertThat(handle).isZero();
     }
 
+    /** Counters would be many times larger than a few short lists of slots. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 700})
+    void fewUnsharedSetsGetCountersOnlyIfTheyAreBitmaps(int memberCount) {
+        sets.setSlotLimit(1500);
+        int handle = 0;
+        for (int child = 0; child < 6; child++) {
+            BitSet slots = new BitSet();
+            slots.set(1400 - child - memberCount, 1400 - child);
+            int set = interner.internBitmap(slots.toLongArray(), OfficeSets.EMPTY, OfficeSets.EMPTY);
+            handle = multisets.replaceSet(handle, SetMultisets.NO_SET, set);
+        }
+        assertThat(multisets.hasCounters(handle)).isEqualTo(memberCount > 2);
+    }
+
     private int createRandomSet(Random random, int slotLimit, Map<Integer, BitSet> members) {
         BitSet slots = new BitSet();
         random.ints(random.nextInt(random.nextInt(8) == 0 ? 200 : 4), 0, slotLimit)

@@ -1,0 +1,58 @@
+# Unions of unions in a chain of stores
+
+## Problem
+
+With 20,000 offices, a product's set is a [union](office-sets.md) of its lists, a kind's a union of its products, and a family's a union of its
+kinds. That had been measured with 20 million rows, where a product has few lists: a move took 2.7 to 3.5 s. `StoreBenchmark` with the chain's
+386 million rows and 20,000 offices showed otherwise. **A move took 60 to 77 CPU-seconds.** On real machines, relays also fell behind the plain peak load.
+
+In both cases over 70% of the samples compared two versions of a union, once to drop unchanged rows and again for the masks. Rewriting the ids was 5% of a move.
+
+A move changes 1.17 million rows. Their unions lead to about 20 million other unions, and those to 470 million parts, of which 2,300 are distinct. Its
+change set has a bit for each of 865,000 rows and 3,230 offices, which is 490 MB by calculation. The aim was 0.3 s on 8 cores. **It is missed by a factor of about seven.**
+
+## Method
+
+`StoreBenchmark DIRECTORY 400000000 NARROW 0` with `-Dbenchmark.offices=20000`, on four cores of a shared virtual machine. Its host took between 0 and 39% of
+the CPU time, which also inflates CPU-seconds. Equal code varied by a factor of three, so only adjacent runs and a profile's shares compare.
+
+## A move
+
+| Option | Result |
+|---|---|
+| **Compare 64 rows at once** (`BlockComparer`). Masks of rows descend to the leaves, and each leaf passes its mask to its offices once. | Kept. With the next two rows, 60–77 CPU-seconds became 20. |
+| **Do not compare twice.** A row whose id has changed gets an entry even if its members stay. | Kept. The first comparison had been 35% of the samples. For a move, 41 of 1,175,675 entries are empty. |
+| **Native memory for the change set**, filled by all workers | Kept. It had gone to zeroed files with a hash for each word, under one lock. Not measured alone. |
+| Keep only shared leaves in the table of leaves, so that it fits the cache | Kept. With the changes in [the closure of a list's move](list-move-closure.md), 14.5 CPU-seconds in the quietest run, and 18.5–22 in others. |
+| Huge pages, through glibc's `hugetlb` tunable | No gain: 20.7 against 19.6–20.4. |
+| Bitmaps for kinds and brands | Not built. By calculation, live changes cost half and a move the same, for 2 GB at 20,000 offices and 6 GB at 60,000. |
+
+The estimate for the block comparison was 7 CPU-seconds. It counted 11 million unions at 80 ns, and there were 20 million at 270 ns. That is what stands in the way: a quarter of the samples
+wait for those cache misses, and another third looks up their parts.
+
+## Live changes
+
+A new order line gives one product, and so up to four ancestors, a new id. Each must find out whether any other part has that office.
+
+- The set of a popular product is a bitmap. Two versions of it differ in one office, but each ancestor decoded all of its other parts. The differing leaves are now compared first, and up to
+  eight offices are searched for (`SlotSearch`).
+- The search stops at the first part with the office, prefetches siblings, and caches each union's result for the ancestors.
+- Binary searches in the lists' sets were 25% of the samples. A Bloom filter for each shared leaf (`LeafFilters`) made that 16%.
+- Live batches were one task. They now use a thread for every 64 entries.
+
+LIVE
+
+The cost is still not constant. An office has 2% of the products, so by calculation a search reads about 75 of them for a line's four ancestors.
+
+## The design to try next
+
+Give each list a slot of its own, as if it were an office, and keep one table from those slots to offices. A product is then a list of about 37 16-bit slots, a kind one of 370, and no union remains. A move changes no set: it
+only lists the rows that have the list's slot, and reads one object for each, 1.2 million in place of 20 million. By calculation it takes 2 to 3 CPU-seconds at any fleet size, and a live change a fifth of today's.
+
+It was not built, because the members of a set id would change at a commit. Scans, their indexes, digests, intersections and the edges' projections all assume otherwise.
+
+## Memory
+
+Bytes of memory for each of 386 million rows after the build. The larger fleets are chains, whose offices hold a few lists each.
+
+MEMORY
