@@ -31,4 +31,11 @@ Rounds evaluate a row once for each change of its inputs. A long chain in which 
 
 `ReorganizationBenchmark`, in seconds of the commit on four cores of a shared machine. It has no source, ledger or offices.
 
-RESULTS
+| Change | Seconds |
+|---|---|
+| One office gains a tree of 3 million rows; loses it | 3.6 and 1.9; 2.2 and 2.0 |
+| 5,000 appends to chains of 2,000 rows, in 1,000 batches | 0.35 |
+| 30% of 1,500 such chains move | 0.4 and 0.8 |
+| 30% of the customers of 54 million rows move, without self-references; 80% | 5.6 and 4.2; 11.5 |
+
+The figures of the problem came from a whole relay, and do not compare with these.

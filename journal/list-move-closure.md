@@ -74,7 +74,7 @@ A profile of the search showed 36% of a move in it, and 11% in reading the child
 
 The guess for counters was 1.6 CPU-seconds. An update reads 12 to 16 cache lines of counters and 8 of the child's two bitmaps, and takes about 1.2 µs.
 
-MOVES
+A later move now takes 0.89 to 1.02 s on four cores of a quiet host, in five runs. The two versions did not alternate, and the host's speed varied by more than their difference.
 
 The aim of 0.3 s on 8 cores is missed. What remains is the parents' counters (35%), the products' unions (32%) and the change set (17%), and a quarter of all of it is waiting for memory. The
 design that would avoid those writes is in [unions of unions](nested-unions.md#the-design-to-try-next). A process's first move still takes 9 CPU-seconds if nothing has warmed the compiler.

@@ -40,7 +40,8 @@ A new order line gives one product, and so up to four ancestors, a new id. Each 
 - Binary searches in the lists' sets were 25% of the samples. A Bloom filter for each shared leaf (`LeafFilters`) made that 16%.
 - Live batches were one task. They now use a thread for every 64 entries.
 
-LIVE
+With batches of 600 changes of the peak mix, the store took 10,700 changes a second before, and 17,200 in the next run, which still lacked the filters. The final code took 55,400 on a quiet host, and
+14,800 to 18,800 while the host took a third of the CPU time. The old code was not run again on the quiet host.
 
 The cost is still not constant. An office has 2% of the products, so by calculation a search reads about 75 of them for a line's four ancestors.
 
@@ -55,4 +56,6 @@ It was not built, because the members of a set id would change at a commit. Scan
 
 Bytes of memory for each of 386 million rows after the build. The larger fleets are chains, whose offices hold a few lists each.
 
-MEMORY
+| Offices | 1,500 | 20,000 | 60,000 |
+|---|---|---|---|
+| Bytes a row | 12.5 | 8.1 | not measured |

@@ -122,8 +122,10 @@ final class CycleEvaluator implements AutoCloseable {
                 .propagateChanges(layer.getNotifiedExternalOutputs());
         SetChanges equal =
                 saved.selectRows(index -> hasEqualMembers[index] && saved.oldSets()[index] != saved.newSets()[index]);
-        GroupEvaluator restored =
-                new GroupEvaluator(layer, workers, new SetChanges(equal.rows(), /* oldSets= */ equal.newSets(), /* newSets= */ equal.oldSets()));
+        GroupEvaluator restored = new GroupEvaluator(
+                layer,
+                workers,
+                new SetChanges(equal.rows(), /* oldSets= */ equal.newSets(), /* newSets= */ equal.oldSets()));
         restored.storeSets();
         restored.propagateChanges(layer.internalOutputs);
         sets.replaceReferences(saved.oldSets(), new int[count], 0, count);
