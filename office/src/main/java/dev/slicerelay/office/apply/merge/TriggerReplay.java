@@ -23,9 +23,9 @@ final class TriggerReplay {
     private final TableRemainder table;
     private final Operation operation;
     private final String source;
-    private final String insertSql;
     private final String keyExpressions;
     private final List<Long> refusedRowids = new ArrayList<>();
+    private String insertSql = "";
 
     /**
      * @param source a table with the {@link TableRemainder#findReplayedRows replayed rows}
@@ -43,14 +43,24 @@ final class TriggerReplay {
         keyExpressions = String.join(", ", keyValues);
         this.source = source + " r WHERE r.rowid BETWEEN ? AND ?"
                 + (keys.isEmpty() ? "" : " AND NOT " + keys.formatContains(keyValues));
+    }
+
+    /**
+     * A full-text index is flushed whenever its rowids descend. So unless the triggers use a hidden rowid, deleted rows get new
+     * ones in the order of their keys. Inserted rows have the order of the delivery already.
+     */
+    private String formatInsert(boolean readsRowid) {
+        TableLayout layout = table.getLayout();
         List<String> values = new ArrayList<>();
         layout.listWritableColumns().forEach(column -> values.add(formatValue(layout, column.name())));
         List<String> columns = layout.listInsertedColumns();
-        if (columns.size() > values.size()) {
+        boolean hasHiddenRowid = columns.size() > values.size();
+        if (hasHiddenRowid && (readsRowid || operation == Operation.INSERT)) {
             values.add("r.rowid");
         }
-        insertSql = "INSERT INTO " + TriggerCopies.TABLE + " (" + String.join(", ", columns) + ") SELECT "
-                + String.join(", ", values) + " FROM " + this.source;
+        return "INSERT INTO " + TriggerCopies.TABLE + " (" + String.join(", ", columns.subList(0, values.size()))
+                + ") SELECT " + String.join(", ", values) + " FROM " + source
+                + (hasHiddenRowid && !readsRowid && operation == Operation.DELETE ? " ORDER BY " + keyExpressions : "");
     }
 
     private static String formatValue(TableLayout layout, String column) {
@@ -62,7 +72,8 @@ final class TriggerReplay {
     void fireTriggers() throws SQLException {
         refusedRowids.clear();
         TableLayout layout = table.getLayout();
-        try (TriggerCopies _ = new TriggerCopies(session, layout.local(), layout.findRowidColumn(), operation)) {
+        try (TriggerCopies triggers = new TriggerCopies(session, layout.local(), layout.findRowidColumn(), operation)) {
+            insertSql = formatInsert(triggers.readsRowid());
             replayRange(Long.MIN_VALUE, Long.MAX_VALUE, BATCH_ROW_COUNT);
         }
     }

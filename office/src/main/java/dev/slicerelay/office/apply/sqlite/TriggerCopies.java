@@ -2,6 +2,8 @@ package dev.slicerelay.office.apply.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
+import java.util.stream.IntStream;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -18,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class TriggerCopies implements AutoCloseable {
     public static final String TABLE = SqlText.OWN_PREFIX + "trigger_target";
 
+    private static final Set<String> ROWID_NAMES = Set.of("ROWID", "_ROWID_", "OID");
+
     private final SqlSession session;
+    private boolean readsRowid;
 
     /** {@code rowidColumn} is the column that is the rowid of {@code table}, if any. */
     public TriggerCopies(SqlSession session, LocalTable table, @Nullable LocalColumn rowidColumn, Operation operation)
@@ -35,8 +40,22 @@ public final class TriggerCopies implements AutoCloseable {
         for (int index = 0; index < definitions.size(); index++) {
             if (findOperation(definitions.get(index)) == operation) {
                 session.executeSql(formatCopy(definitions.get(index), TABLE + index));
+                readsRowid |= hasQualifiedRowid(definitions.get(index));
             }
         }
+    }
+
+    /** Returns false if no trigger names the rowid of its old or new row. */
+    public boolean readsRowid() {
+        return readsRowid;
+    }
+
+    private static boolean hasQualifiedRowid(String definition) {
+        List<String> tokens = SqliteTableDefinition.splitTokens(definition);
+        return IntStream.range(1, tokens.size())
+                .anyMatch(index -> tokens.get(index - 1).strip().equals(".")
+                        && ROWID_NAMES.contains(
+                                SqliteTableDefinition.toKeyword(SqliteTableDefinition.unquoteName(tokens.get(index)))));
     }
 
     /** Returns the operation that fires the trigger of a CREATE TRIGGER statement. */

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
 import dev.slicerelay.office.apply.strategy.StrategySelector;
 import java.nio.file.Path;
@@ -175,6 +176,29 @@ class TriggerMergeTest {
         assertTableNotMerged("that uses table product", "-price|1", "-product|1");
 
         assertThat(office.queryRows("SELECT rowid FROM search('saw OR axe')")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rowid", "\"OID\"", "code"})
+    void triggersSeeTheHiddenRowid(String column, @TempDir Path directory) throws SQLException {
+        try (TestOffice other = new TestOffice(
+                TestOffice.Engine.SQLITE, directory.resolve("other.db").toString(), 0)) {
+            other.setSchema(TestSchemas.parseSchema("item: code text"));
+            other.executeSql(
+                    "CREATE TABLE item (code TEXT PRIMARY KEY)",
+                    "CREATE TABLE copy (id)",
+                    "CREATE TRIGGER added AFTER INSERT ON item BEGIN INSERT INTO copy VALUES (new." + column + "); END",
+                    "CREATE TRIGGER removed AFTER DELETE ON item BEGIN DELETE FROM copy WHERE id = old." + column + "; END");
+
+            other.deliverChanges("+item|d", "+item|c");
+            other.deliverChanges("+item|b", "+item|a");
+            other.deliverChanges("-item|a", "-item|c");
+
+            assertThat(other.findMergeWarning()).isEmpty();
+            assertThat(other.queryRows("SELECT id FROM copy ORDER BY 1"))
+                    .hasSize(2)
+                    .isEqualTo(other.queryRows("SELECT " + column + " FROM item ORDER BY 1"));
+        }
     }
 
     @Test
