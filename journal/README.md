@@ -119,6 +119,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Checkpoints on a shared machine](shared-checkpoints.md)
 - [Appending to SQLite's WAL from Java, and checkpointing it](wal-append.md)
 - [Writing merged pages once, without the write lock](direct-writes.md)
+- [Running SQL on a merge's uncommitted pages](sql-within-a-merge.md)
 - [The CPU time of a merge](merge-cpu.md)
 - [How little a merge can cost under C1](merge-floor.md)
 - [Protecting an office's database, and testing its durability](office-files.md)

@@ -12,3 +12,5 @@ All three end with the exact slice. Making them faster means a new write path, w
 
 A local writer has waited up to 5 s during a move. SQLite has one writer, and a delivery must be one transaction so that readers see whole source
 transactions. Splitting it would break that promise.
+
+Most triggers [now merge](../sql-within-a-merge.md).

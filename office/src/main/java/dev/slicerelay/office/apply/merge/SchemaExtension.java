@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +61,8 @@ final class SchemaExtension {
         }
         exceptions = readExceptions();
         List<SchemaRow> after = SchemaRow.readRows(session);
-        writtenRows = after.stream().filter(row -> !before.contains(row)).toList();
-        removedRows = before.stream().filter(row -> !after.contains(row)).toList();
+        writtenRows = subtractRows(after, before);
+        removedRows = subtractRows(before, after);
         catalog = new LayoutCatalog(session, dialect.readCatalog());
         for (Table table : schema.tables()) {
             for (TreeLayout tree :
@@ -72,6 +74,11 @@ final class SchemaExtension {
             }
         }
         requireKeptTrees();
+    }
+
+    private static List<SchemaRow> subtractRows(List<SchemaRow> rows, List<SchemaRow> otherRows) {
+        Set<SchemaRow> excluded = new HashSet<>(otherRows);
+        return rows.stream().filter(row -> !excluded.contains(row)).toList();
     }
 
     private void requireEmptyTables() throws SQLException {

@@ -2,8 +2,6 @@ package dev.slicerelay.office.apply.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
-import java.util.stream.IntStream;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -11,6 +9,8 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,8 +2,8 @@ package dev.slicerelay.office.apply.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
+import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.office.apply.strategy.StrategySelector;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -188,7 +188,8 @@ class TriggerMergeTest {
                     "CREATE TABLE item (code TEXT PRIMARY KEY)",
                     "CREATE TABLE copy (id)",
                     "CREATE TRIGGER added AFTER INSERT ON item BEGIN INSERT INTO copy VALUES (new." + column + "); END",
-                    "CREATE TRIGGER removed AFTER DELETE ON item BEGIN DELETE FROM copy WHERE id = old." + column + "; END");
+                    "CREATE TRIGGER removed AFTER DELETE ON item BEGIN DELETE FROM copy WHERE id = old." + column
+                            + "; END");
 
             other.deliverChanges("+item|d", "+item|c");
             other.deliverChanges("+item|b", "+item|a");

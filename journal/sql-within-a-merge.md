@@ -1,0 +1,82 @@
+# Running SQL on a merge's uncommitted pages
+
+A page merge could not share a transaction with SQL. So one trigger, computed index or refused row sent a whole move through SQL, under the
+write lock. [SQL within a page merge](../docs/internals/merge-remainder.md) describes the result.
+
+All figures are CPU seconds until the commit, for an office with 4.7 million rows that gains and loses 483,000: 300,000 prices and their
+products. The machine was shared, at a load average of 25 to 50. A plain merge took 0.8 to 1.2 s, depending on that load.
+
+| Local object | Before: gains; losses | After: second gain; losses | First gain after a start | Longest wait of a local write |
+|---|---|---|---|---|
+| None | 0.9; 0.8–0.9 | 1.2; 1.1–1.2 | 2.8 | 0.20 s |
+| An insert trigger on `price` | 36–37; merged | 2.4; 1.2 | 3.9 | 0.34 s |
+| FTS5 on `product` | 33–49; 14–18 | 3.7; 3.6–4.0 | 4.7 | 0.46 s |
+| An expression index | 19–20; 14–20 | 2.1; 1.9 | 3.2 | 0.09 s |
+| A partial index | 14–16; 10–13 | 1.5; 1.2–1.4 | 2.8 | 0.13 s |
+| One parked row | 15–17; 17–19 | 1.5; 1.2–1.3 | 3.3 | 0.11 s |
+
+Each build made two gains and two losses, an hour apart and not alternately. The later runs had a writer that commits every 5 ms, and none of
+its writes failed. With FTS5 it waits while 30 MB of the index's pages go through the WAL. A trigger or an index adds up to 7 MiB to the peak of 95 MiB.
+
+## How SQL can see the merged pages
+
+| Option | Outcome |
+|---|---|
+| Reimplement refusals in the merge, and recognize common triggers | Rejected without a build. It is a second copy of the logic that parks, holds and retains, and it guesses. |
+| Commit the merge with the doubtful rows as exceptions, and retry them at once | A reader would see part of a source transaction. |
+| Write the pages through `sqlite_dbpage`, in an ordinary transaction | The driver is built without it. |
+| Commit the new b-trees under hidden names, and swap the roots in SQL | The two versions share pages, so `integrity_check` fails in between. |
+| Open the file under a second name, with a private WAL | Closing that descriptor releases the process's POSIX locks, and a checkpoint would write the real file. |
+| Copy the file | It costs the size of the database, not that of the change. |
+| **A VFS in Java** | Chosen. The driver exports no C function, so the VFS is linked into SQLite's list by hand, after a check that cannot crash. |
+
+The first design ran the remainder under the write lock. That blocks applications for the whole of a full-text index's work, so it now runs
+optimistically, and is validated by the pages that it has read. The free list would make every such run conflict, and therefore it has its own.
+
+## Refused rows
+
+| Option | Outcome |
+|---|---|
+| Merge again without the refused rows | Each level of references costs another merge. A retained product keeps its brand, which takes three. |
+| Decide during the merge | Inserts need parents first and deletes children first, but the merge visits each b-tree once. |
+| **Merge everything, and revert** | Chosen. Its cost follows the number of refused rows, and the merge's loops do not change. |
+
+With one parked price, a loss first took 2.3 s and a gain 2.0 s. Formatting the label of each row, to look it up among the exceptions, was most of
+the former. Inserting all rows into a table with the real `CHECK` was most of the latter. A filter on the first key column and one query with the
+constraints' expressions made that 1.2 s and 1.5 s.
+
+The differential test found two things that the design had missed:
+
+- A child is held while its parent's *update* is parked, although the parent exists. The transaction now looks for such merged rows at its end.
+- The SQL path parked a row that its saved local value made valid, because it probed the insert without that value. The merge was right.
+
+It also showed what SQL alone does not define. If several rows want one unique value that the delivery frees, the order of attempts picks the
+winner. And a trigger that counts another table can see deletes that SQL has postponed to a group. The test no longer draws those two cases.
+
+## Triggers
+
+A view with `INSTEAD OF` triggers would have saved storing each row in a temporary table, but it has no `BEFORE` and `AFTER`, and no rowid.
+
+The first plan was to detect what a trigger reads by watching the root pages in the VFS. A page that the transaction has changed stays in
+SQLite's cache, so that proves nothing. `EXPLAIN` lists the b-trees of all nested programs, and only external content needs a rule of its own.
+
+A trigger that writes its own table still costs that table its merge: 21 to 25 s for 183,000 products, against 35 to 41 s before, and without the
+write lock. That profile is flat. Each row reads and writes random index leaves, and each of those is an upcall.
+
+## The statement journal
+
+Once a statement's journal has spilled to a file, all later ones go there. In memory, the end of each statement walks the pages of all open
+savepoints, which made batches of 4,096 rows quadratic. With an insert trigger on `price`, and the merge turned off:
+
+| Journal | Written to it | Gain |
+|---|---|---|
+| In a file | 3.0 GB | 36–37 s |
+| In memory, with savepoints of 4,096 rows (an earlier experiment, on another machine) | none | 196 s |
+| **In memory, with savepoints of 64 rows** | none | 27 s, one run |
+
+Keeping every savepoint below SQLite's spill threshold would need no setting, but one split of four b-trees exceeds it with pages of 4 KiB.
+
+## Schema changes
+
+Only a change that adds tables or columns merges. Adopting the pages of an arbitrary migration was considered, but the merge's own queries
+use the old names, and a change of key needs the delivery's rows. The rolled-back migration of a first load already gave the rest.
