@@ -120,7 +120,8 @@ class CompactionPropertyTest {
 
     @Test
     void copyingPausesWhileImagesArePinned() throws IOException {
-        try (SliceStore store = loadStore(StoreThreading.createSingleThreaded())) {
+        // Each concurrent loader would add two segment files, which the bound does not cover.
+        try (SliceStore store = loadStore(StoreThreading.createSingleThreaded(), IntStream::sequential)) {
             long writtenBytes = 0;
             for (int batch = 0; batch < 400; batch++) {
                 // Rows of this size stay records, so only copies add to what the batches write.
@@ -179,11 +180,15 @@ class CompactionPropertyTest {
     }
 
     private SliceStore loadStore(StoreThreading threading) {
+        return loadStore(threading, IntStream::parallel);
+    }
+
+    private SliceStore loadStore(StoreThreading threading, UnaryOperator<IntStream> execution) {
         SliceStore store = SliceStore.create(directory, createDefinition(), threading);
         IntStream.range(0, KEY_COUNT / 2)
                 .forEach(key -> rows.put(key, new Version(createImage(key, createNote()), 0, 0)));
-        IntStream.range(0, KEY_COUNT / 200)
-                .parallel()
+        execution
+                .apply(IntStream.range(0, KEY_COUNT / 200))
                 .forEach(part -> store.loadRows(
                         0,
                         IntStream.range(100 * part, 100 * (part + 1))
