@@ -309,21 +309,42 @@ final class WritePlanner {
                 "table " + table.name() + " has no row with this key that is selected for this office");
         Map<Integer, Argument> keyArguments = new HashMap<>();
         key.forEach((columnId, value) -> keyArguments.put(columnId, value.argument));
-        // The write may finish a row that it has inserted, even if that goes to another office.
-        String selectedSql = insertedRows.containsRow(table.id(), keyArguments) ? "true" : table.selectedSql();
+        String rows = " FROM " + table.sqlName() + " " + ROW_ALIAS + " WHERE ";
+        // The write may finish a row that it has inserted, even if that goes to another office. A deferred key can name a second row.
+        boolean isInserted = insertedRows.containsRow(table.id(), keyArguments);
+        UnaryOperator<String> formatSelection =
+                keyTest -> isInserted ? "(SELECT count(*)" + rows + keyTest + ") = 1" : table.selectedSql();
         List<String> cascadeTests = permissions.stream()
                 .flatMap(permission -> Stream.ofNullable(permission.cascadeSql()))
                 .distinct()
                 .toList();
-        String rows = " FROM " + table.sqlName() + " " + ROW_ALIAS + " WHERE ";
         if (!cascadeTests.isEmpty()) {
             // With the row locked, the next statement sees every child that the action will change.
             Step lock = addStep(notSelected);
-            String condition = formatKeyTest(lock, key) + " AND " + selectedSql;
+            String lockedKey = formatKeyTest(lock, key);
+            String condition = lockedKey + " AND " + formatSelection.apply(lockedKey);
             lock.setTemplate(array -> "SELECT " + array + rows + condition + " FOR UPDATE");
         }
         Step step = addStep(notSelected);
         String keyTest = formatKeyTest(step, key);
+        String selectedSql = formatSelection.apply(keyTest);
+        String checks = formatChecks(step, table, operation, cascadeTests);
+        // Only CASE fixes the order, and no other check may see a row that is not selected.
+        String condition = checks.isEmpty()
+                ? selectedSql
+                : "CASE WHEN (" + keyTest + " AND " + selectedSql + ") IS NOT TRUE THEN false" + checks
+                        + " ELSE true END";
+        String prefix = removesKey ? formatKeyRemoval(table, permissions, keyTest) : "";
+        if (removesKey) {
+            insertedRows.clear();
+        }
+        String statement = prefix + formatHead.apply(step) + " WHERE " + keyTest + " AND " + condition + " RETURNING ";
+        step.setTemplate(array -> statement + array);
+        return step;
+    }
+
+    /** Returns the WHEN clauses that raise the rejections of a selected row. */
+    private String formatChecks(Step step, WritableTable table, Operation operation, List<String> cascadeTests) {
         StringBuilder checks = new StringBuilder();
         for (ColumnValue value :
                 bindValues(table, operation.expectations(), false).values()) {
@@ -339,18 +360,7 @@ final class WritePlanner {
                             Cause.NOT_PERMITTED,
                             "a foreign key's action would change a row that is not selected for this office")));
         }
-        // Only CASE fixes the order, and no other check may see a row that is not selected.
-        String condition = checks.isEmpty()
-                ? selectedSql
-                : "CASE WHEN (" + keyTest + " AND " + selectedSql + ") IS NOT TRUE THEN false" + checks
-                        + " ELSE true END";
-        String prefix = removesKey ? formatKeyRemoval(table, permissions, keyTest) : "";
-        if (removesKey) {
-            insertedRows.clear();
-        }
-        String statement = prefix + formatHead.apply(step) + " WHERE " + keyTest + " AND " + condition + " RETURNING ";
-        step.setTemplate(array -> statement + array);
-        return step;
+        return checks.toString();
     }
 
     /** Returns a WITH clause that ends the office's claim to the keys that a statement frees, which other rows may get. */

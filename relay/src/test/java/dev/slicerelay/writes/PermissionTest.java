@@ -189,6 +189,23 @@ class PermissionTest {
     }
 
     @Test
+    void insertOfADeferredDuplicateGivesNoRightToTheOtherRow() throws SQLException {
+        fixture.install("""
+                CREATE TABLE branch (id integer PRIMARY KEY);
+                CREATE TABLE note (id integer PRIMARY KEY DEFERRABLE, branch_id integer);
+                INSERT INTO branch VALUES (1), (2);
+                INSERT INTO note VALUES (1, 2)""", """
+                offices: branch
+                rules: [{table: note, office_column: branch_id}]
+                writes: [{table: note, insert: true, delete: true}]
+                """);
+
+        assertThat(fixture.decideWrite("1", "[{'insert': 'note', 'values': {'id': 1}}, {'delete': 'note', 'key': {'id': 1}}]"))
+                .startsWith("rejected");
+        assertThat(source.queryRows("SELECT branch_id FROM note")).containsExactly("2");
+    }
+
+    @Test
     void referenceToTheOfficesTableIsTheOfficeColumnOfATableThatOnlyGoesUp() throws SQLException {
         fixture.install(
                 SHOP_SCHEMA

@@ -119,6 +119,13 @@ final class BulkLoad {
                 .forEach(unvalidatedKeys::add);
     }
 
+    /** Precedes the checked writes of {@code chunk}. */
+    void prepareCheckedChunk(Message.Chunk chunk) {
+        if (prober != null && chunk.operation() != Operation.INSERT) {
+            prober.clearValues();
+        }
+    }
+
     boolean hasSecondaryIndexes(BoundTable table) {
         boolean isUnindexed = unindexedTables.containsKey(table.getIndex());
         return table.getLocal().indexes().stream()

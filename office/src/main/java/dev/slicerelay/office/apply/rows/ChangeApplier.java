@@ -175,6 +175,9 @@ public final class ChangeApplier {
         if (tryWriteDirect(table, chunk, rows, firstRow)) {
             return;
         }
+        if (bulkLoad != null) {
+            bulkLoad.prepareCheckedChunk(chunk);
+        }
         List<Change> changes = new ArrayList<>(rows.size());
         for (int index = 0; index < rows.size(); index++) {
             Row row = rows.getRow(index);

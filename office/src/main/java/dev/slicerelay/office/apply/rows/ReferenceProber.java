@@ -155,7 +155,8 @@ final class ReferenceProber {
         return true;
     }
 
-    private void clearValues() {
+    /** Must follow each write that may remove a referenced value, other than those of {@link #proveWrite}. */
+    void clearValues() {
         if (presentCount > 0) {
             Arrays.fill(presentHashes, 0);
             presentCount = 0;

@@ -74,6 +74,16 @@ class PostgresBulkModeTest {
     }
 
     @Test
+    void holdsAChildWhoseParentTheSameDeliveryHasInsertedAndDeleted() throws SQLException {
+        office.executeSql("CREATE TABLE sale (product_id bigint REFERENCES product)");
+        office.deliverChunks(Stream.of("+product|1|a|A|null", "-product|1", "+price|1|1|1")
+                .flatMap(change -> office.encodeChanges(List.of(change)).stream())
+                .toList());
+
+        assertThat(office.listExceptions()).containsExactly("HELD price|1");
+    }
+
+    @Test
     void holdsAnUpdateToAMissingParent() {
         deliverProducts();
         deliverPrices();
