@@ -87,6 +87,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Offices in use: local writes and restarts without audits](offices-in-use.md)
 - [The page size of a SQLite office](page-size.md)
 - [Making the PostgreSQL office fast](postgres-office.md)
+- [Telling applications which rows have changed](change-log.md)
 - [Class data sharing for offices and commands](jvm-start-up.md)
 - [Long numerics in SQLite](long-amounts.md)
 - [Keeping what an audit overwrites](overwritten-values.md)

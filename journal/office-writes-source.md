@@ -90,3 +90,19 @@ was current within the last second, which bounds the window.
 migration, and a customer who had moved twice had no proof. In a fault run, 293 of about 4,000 valid sales were rejected as unproven. The ledger now
 records every start and end beside the membership log, and saves them with each checkpoint. A table at the source would also serve a wiped relay,
 but each relay would write a row there for every customer that moves.
+
+## Where a backlog's time goes
+
+On four cores that also ran the relay and the office, 100,000 sales of three rows took 68 s through a SQLite office, with 48 s of source CPU. One backend
+decides a device's writes, and the relay plans the next 56 only after the commit.
+
+| Part | µs for each sale |
+|---|---|
+| The three statements, with their foreign keys, capture triggers and `inserted_row` | 200 |
+| The rest of `run_writes`: the subtransaction, `EXECUTE` and `SET CONSTRAINTS` | 100 |
+| The log, the receipts and the checksum | 50 |
+| The relay's own threads, a quarter of it in undoing batches for proofs | 130 |
+
+The first three rows are from `pg_stat_statements`, in a run of 30,000. The aim of 30 s allows 300 µs in all. Planning during the previous transaction
+would hide most of the last row, and still leave over 40 s. The aim needs one statement for the equal operations of many writes, which changes the order in
+which triggers see them, and must be undone for each refusal. That was not built.

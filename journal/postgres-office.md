@@ -113,3 +113,39 @@ the rows that passed are written as one batch. Unique violations still take the 
 
 In SQLite, the pending changes had two indexes in hash order, and their zigzag keys did not sort either. The remaining profile is
 flat: Java 27%, SQLite 26%, the kernel 24%, mostly reading pages that the small cache lacks, and the JVM 17%.
+
+## Checking references by value
+
+An office of 4.7 million rows gains 300,000 prices and 183,000 products. Bulk mode then scanned `price` and `product` twice each for orphans, which
+took 7 s beside 18 s of `COPY` in one run on a busy machine. The cost followed the stored tables, so smaller deliveries could not use the mode at all. Any
+trigger or foreign key anywhere in the database also disabled it.
+
+Figures are CPU seconds of the office's backend, with `shared_buffers = 1GB`, after a checkpoint, each on a fresh copy of one loaded database. The
+machine's host took 0 to 44% of the processors, which inflates them by up to a half, so compare only within a row.
+
+| Step, one run each | Office | Bare `COPY` beside it |
+|---|---|---|
+| One lookup for each value that is neither known nor inserted by the delivery, chunk by chunk | 9.0 | 6.6 |
+| Windows of 16 chunks, with sorted rows and sorted `= ANY` lookups | 6.6 | 7.0 |
+
+- **The wrong guess** was that fewer lookups would suffice. Unsorted, 294,000 of them took a sixth of the time. A profile of bare `COPY` has 40% in four
+  functions of the b-tree's descent, which wait for memory. So order matters more than count.
+- **Sorting alone**, in `psql`, two runs: prices in the order of their products took 3.2–3.3 s in windows of 65,536 rows, against 4.0 s in key order. Their
+  foreign key triggers took 4.9–5.1 s against 6.5–6.7. One sort of all rows was no better (3.5–3.8 and 4.6–4.9), so no external sort was built.
+- **`= ANY` of an array** took 0.41–0.46 s for 117,000 values, and an anti-join of its elements 0.57–0.66.
+- **Deletes.** Sorted prices lie scattered in their heap pages, which made deletes by key slower. Runs of consecutive keys are now deleted as ranges.
+- **Without the grant**, nothing avoids the server's trigger for each row and foreign key. Only a superuser can disable one, and dropping the constraint
+  blocks readers. They are two thirds of the time, as in bare `COPY`.
+
+Release 0.3.0, the new build and bare `COPY` then ran in turn, while the host took little. Each figure is one run, and two figures are two price lists.
+
+| Backend's CPU, s | Bare `COPY` | 0.3.0 | New |
+|---|---|---|---|
+| Gain, with the grant | 5.3 | 6.8, 7.3 | 5.2, 5.6 |
+| Loss, with the grant; the bare statements check nothing | 1.0 | 2.2, 2.2 | 1.4, 1.1 |
+| Gain, without | 14.9 | 14.4 | 11.9 |
+| Loss, without | 3.3 | 3.9 | 3.5 |
+
+The office process pays for it: a gain with the grant takes it 2.1 s of CPU instead of 1.0, and the server waits for most of that. So the gain's wall time
+fell only from 7.4–8.2 to 6.7–7.1 s. Reusing the windows' buffers removed a full collection for each window, with no effect that the machine's noise let
+show. Preparing the next window on a second thread is untried.

@@ -310,7 +310,8 @@ final class WritePlanner {
         Map<Integer, Argument> keyArguments = new HashMap<>();
         key.forEach((columnId, value) -> keyArguments.put(columnId, value.argument));
         String rows = " FROM " + table.sqlName() + " " + ROW_ALIAS + " WHERE ";
-        // The write may finish a row that it has inserted, even if that goes to another office. A deferred key can name a second row.
+        // The write may finish a row that it has inserted, even if that goes to another office. A deferred key can name
+        // a second row.
         boolean isInserted = insertedRows.containsRow(table.id(), keyArguments);
         UnaryOperator<String> formatSelection =
                 keyTest -> isInserted ? "(SELECT count(*)" + rows + keyTest + ") = 1" : table.selectedSql();

@@ -200,7 +200,8 @@ class PermissionTest {
                 writes: [{table: note, insert: true, delete: true}]
                 """);
 
-        assertThat(fixture.decideWrite("1", "[{'insert': 'note', 'values': {'id': 1}}, {'delete': 'note', 'key': {'id': 1}}]"))
+        assertThat(fixture.decideWrite(
+                        "1", "[{'insert': 'note', 'values': {'id': 1}}, {'delete': 'note', 'key': {'id': 1}}]"))
                 .startsWith("rejected");
         assertThat(source.queryRows("SELECT branch_id FROM note")).containsExactly("2");
     }
