@@ -4,6 +4,7 @@ import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -177,13 +178,29 @@ public final class CatalogRecorder {
             RestoreGuard.@Nullable Removals removals,
             @Nullable CatalogState pending)
             throws SQLException {
+        List<TableFingerprint> tables = TableFingerprint.readFingerprints(snapshot, compilation.identities(), previous);
         return new CatalogState(
                 compilation.definition().id(),
-                TableFingerprint.readFingerprints(snapshot, compilation.identities(), previous),
+                tables,
                 pending == null ? compilation.tablesAwaitingInit() : pending.tablesAwaitingInit(),
                 pending == null ? compilation.columnsAwaitingInit() : pending.columnsAwaitingInit(),
+                findEmptyPartitions(snapshot, tables, previous),
                 policy,
                 removals,
                 pending);
+    }
+
+    /** Returns the ids of those partitions of {@code tables} that {@code previous} lacks and that have no row in the snapshot. */
+    private static List<Long> findEmptyPartitions(
+            Connection snapshot, List<TableFingerprint> tables, Map<Long, TableFingerprint> previous) throws SQLException {
+        long[] newIds = tables.stream()
+                .flatMap(table -> table.leaves().keySet().stream()
+                        .filter(id -> !previous.getOrDefault(table.id(), table).leaves().containsKey(id)))
+                .mapToLong(Long::longValue)
+                .toArray();
+        return newIds.length == 0 || !SourceFormat.readFormat(snapshot).isAtLeast(SourceFormat.V7)
+                ? List.of()
+                : Sql.queryRows(
+                        snapshot, Sql.getResource(CatalogRecorder.class, "list-empty-relations.sql"), row -> row.getLong(1), (Object) newIds);
     }
 }

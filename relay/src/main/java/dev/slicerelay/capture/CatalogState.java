@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tables in the order of the definition's schema
  * @param columnsAwaitingInit omitted if empty, because relays of release 0.3.0 refuse the field
+ * @param emptyRelationIds those new partitions that have no row at the state's first horizon, and so need no copy. There is none on format 6.
  * @param policy the policy in the snapshots of these horizons
  * @param removals null on format 6, and if the pending definition has none
  * @param pending the same facts for the pending definition
@@ -29,6 +30,7 @@ public record CatalogState(
         List<TableFingerprint> tables,
         List<String> tablesAwaitingInit,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columnsAwaitingInit,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> emptyRelationIds,
         DeliveryPolicy policy,
         @JsonInclude(JsonInclude.Include.NON_NULL) RestoreGuard.@Nullable Removals removals,
         @Nullable CatalogState pending) {
@@ -41,6 +43,7 @@ public record CatalogState(
         // Absent from the states of source schema 3.
         tablesAwaitingInit = requireNonNullElse(tablesAwaitingInit, List.of());
         columnsAwaitingInit = requireNonNullElse(columnsAwaitingInit, List.of());
+        emptyRelationIds = requireNonNullElse(emptyRelationIds, List.of());
         policy = requireNonNullElse(policy, DeliveryPolicy.UNRESTRICTED);
     }
 

@@ -19,6 +19,11 @@ public record FeedPoint(Horizon horizon, Definition definition, CatalogState sta
                 definition.schema().getTable(table), state.tables().get(table));
     }
 
+    /** Returns whether the catalog state shows that {@code relation} has no row at this horizon. */
+    public boolean isKnownEmpty(LeafRelation relation) {
+        return horizon.getNumber() == horizon.catalogStateId() && state.emptyRelationIds().contains(relation.id());
+    }
+
     /** Returns a new set of all table indexes. */
     public BitSet listTables() {
         BitSet tables = new BitSet();

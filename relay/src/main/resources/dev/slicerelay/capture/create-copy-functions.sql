@@ -52,6 +52,24 @@ EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
     RETURN;
 END $$;
 
+-- Whether a relation has no row in the snapshot of the caller's repeatable-read transaction. It is false or NULL if that would take a wait, a
+-- long scan or another privilege. TRUNCATE and rewrites are not MVCC-safe, so the relation must still have the snapshot's file.
+CREATE OR REPLACE FUNCTION slicerelay.is_empty(relation oid, OUT is_empty boolean) LANGUAGE plpgsql AS $$
+DECLARE
+    relation_name text := relation::regclass;
+BEGIN
+    EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', relation_name);
+    IF relation_name::regclass = relation THEN
+        IF pg_relation_size(relation) <= 1048576 AND pg_relation_filenode(relation) = (SELECT relfilenode FROM pg_class WHERE oid = relation) THEN
+            EXECUTE format('SELECT NOT EXISTS (SELECT FROM ONLY %s)', relation_name) INTO is_empty;
+        END IF;
+    END IF;
+    -- This releases the lock.
+    RAISE raise_exception;
+EXCEPTION WHEN raise_exception OR lock_not_available OR syntax_error OR undefined_table OR invalid_schema_name OR insufficient_privilege THEN
+    RETURN;
+END $$;
+
 -- Replaces each character that has no UTF-8 form, and appends suffix if there is any. See UntranslatableText.java.
 CREATE OR REPLACE FUNCTION slicerelay.escape_untranslatable(value text, suffix text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$

@@ -7,6 +7,7 @@ import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
+import dev.slicerelay.model.Position;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -67,6 +68,31 @@ class CatalogChangeTest {
                         .distinct())
                 .hasSize(2);
         assertChange("TRUNCATE sale_1", PARTITION);
+    }
+
+    @Test
+    void emptyPartitionNeedsNoRead() throws SQLException {
+        feed.stopFeed();
+        database.execute("CREATE TABLE sale_2 PARTITION OF sale FOR VALUES FROM (20) TO (30); INSERT INTO sale VALUES (21); DELETE FROM sale_2");
+        Position created = Horizons.appendHorizon(feed.source);
+        database.execute("INSERT INTO sale VALUES (22)");
+        Position filled = Horizons.appendHorizon(feed.source);
+
+        feed.resumeFeed();
+
+        feed.assertCopies(PARTITION);
+        // A read would have skipped these horizons.
+        assertThat(feed.sink.getCommits()).map(RecordingSink.Commit::position).contains(created, filled);
+    }
+
+    @Test
+    void partitionThatWasTruncatedAfterTheSnapshotIsNotEmptyInIt() throws SQLException {
+        try (Connection snapshot = CaptureConnections.openSnapshotConnection(feed.source)) {
+            Sql.executeScript(snapshot, "SELECT 1");
+            database.execute("TRUNCATE sale_1");
+
+            assertThat(Sql.queryLong(snapshot, "SELECT count(*) WHERE slicerelay.is_empty('public.sale_1'::regclass)")).isZero();
+        }
     }
 
     @Test

@@ -1,0 +1,1 @@
+SELECT id FROM unnest(?::bigint[]::oid[]) id WHERE slicerelay.is_empty(id)
