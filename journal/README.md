@@ -9,6 +9,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 
 - [Measurements that the design started from](starting-measurements.md)
 - [Capture format: row images or keys](capture-format.md)
+- [Statement triggers, packs and omitted values](statement-triggers.md)
 - [Horizons, catalog states and batch reads](capture-horizons.md)
 - [One round trip for a horizon, and large batches](feed-pipelining.md)
 - [A bulk transaction through the relay](bulk-transactions.md)
