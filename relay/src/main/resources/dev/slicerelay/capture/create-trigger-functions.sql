@@ -78,7 +78,7 @@ DECLARE
             new_cursor pg_catalog.refcursor;
             pair_cursor pg_catalog.refcursor;
             pair_queries pg_catalog.text[];
-            has_several_rows boolean;
+            pair_count pg_catalog.int8;
         BEGIN
             BEGIN
                 %%1$s;
@@ -109,8 +109,9 @@ DECLARE
     read_pairs text := $sql$
         IF pair_queries IS NOT NULL THEN
             BEGIN
-                IF has_several_rows THEN OPEN pair_cursor NO SCROLL FOR EXECUTE pair_queries[2];
-                ELSE EXECUTE pair_queries[1] INTO old_image, new_image;
+                IF pg_catalog.int8eq(pair_count, 0) THEN RETURN NULL;
+                ELSIF pg_catalog.int8eq(pair_count, 1) THEN EXECUTE pair_queries[1] INTO old_image, new_image;
+                ELSE OPEN pair_cursor NO SCROLL FOR EXECUTE pair_queries[2];
                 END IF;
             EXCEPTION WHEN OTHERS THEN
                 pair_cursor := NULL;
@@ -161,12 +162,15 @@ BEGIN
             prefix text;
             chunk_size integer := 256;
             pack_size integer := 32;
+            max_pack_size integer;
             row_count integer;
+            pack_count integer;
             byte_count bigint;
         BEGIN
             <<chunks>> LOOP
                 IF pair_cursor IS NULL THEN %3$s; ELSE %4$s; END IF;
                 row_count := 0;
+                pack_count := 0;
                 byte_count := 1;
                 LOOP
                     BEGIN
@@ -179,13 +183,16 @@ BEGIN
                     END;
                     EXIT WHEN NOT FOUND;
                     row_count := row_count + pack.row_count;
+                    pack_count := pack_count + 1;
                     CONTINUE WHEN pack.old_images IS NULL AND pack.new_images IS NULL;
                     byte_count := byte_count + coalesce(octet_length(pack.old_images), 0) + coalesce(octet_length(pack.new_images), 0);
                     PERFORM slicerelay.append_large_record(%2$s::integer, relation, prefix || pack.old_images, pack.new_images);
                 END LOOP;
                 CLOSE packs;
                 EXIT WHEN row_count < chunk_size;
-                pack_size := greatest(1, least(256, 7000::bigint * row_count / byte_count));
+                -- byte_count lacks the unchanged rows, but a surplus of packs shows that some rows are large.
+                max_pack_size := CASE WHEN pack_count >= 2 * row_count / pack_size THEN 8 ELSE 256 END;
+                pack_size := greatest(2, least(max_pack_size, 7000::bigint * row_count / byte_count));
                 chunk_size := 32 * pack_size;
             END LOOP;
             IF old_cursor IS NOT NULL THEN CLOSE old_cursor; END IF;
@@ -207,7 +214,8 @@ BEGIN
         -- The two transition tables of a table without partitions have the versions of a row at the same index.
         EXECUTE format(template, 'capture_update_' || level, settings, format(statement_body,
             format('SELECT CASE WHEN queries IS NULL THEN %s END, CASE WHEN queries IS NULL THEN %s END, queries,
-                    queries IS NOT NULL AND EXISTS (SELECT FROM new_rows OFFSET 1) INTO old_image, new_image, pair_queries, has_several_rows
+                    CASE WHEN queries IS NOT NULL THEN (SELECT pg_catalog.count(*) FROM (SELECT FROM new_rows LIMIT 2) first_rows) END
+                INTO old_image, new_image, pair_queries, pair_count
                 FROM slicerelay.find_pair_queries(CASE WHEN false THEN OLD END) queries', format(first_pack, 'old'), format(first_pack, 'new'))
                 || condition || has_only_own_rows,
             'pg_catalog.int4pl(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image))',

@@ -42,7 +42,7 @@ class LargeValueCaptureTest {
     @Test
     void omitsOnlyUnchangedValuesOfRowsThatKeepTheirKey() {
         database.execute(
-                "UPDATE item SET stock = 1 WHERE id = 1; UPDATE item SET stock = 2 WHERE id IN (2, 3); UPDATE item SET stock = stock");
+                "UPDATE item SET stock = 1 WHERE id = 1; UPDATE item SET stock = 2 WHERE id IN (2, 3); UPDATE item SET stock = stock; UPDATE item SET stock = 3 WHERE false");
         feed.assertCopies();
         assertThat(database.queryRows("SELECT new_row FROM slicerelay.journal"))
                 .containsExactlyInAnyOrder("~(,1,1,,)", "~(,2,2,,)~(,3,2,,)");

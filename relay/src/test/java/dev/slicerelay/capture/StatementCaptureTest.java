@@ -78,6 +78,16 @@ class StatementCaptureTest {
                 .containsExactly("(77,,changed)");
     }
 
+    @Test
+    void failureToFormatRowsCausesCopyAndNoErrorOfTheWriter() {
+        PostgresServer.getShared().getDatabase(TestFeed.getName(database)).execute("""
+                SET work_mem = '64kB'; SET temp_file_limit = 0;
+                INSERT INTO item SELECT id, NULL, repeat(md5(id::text), 2000) FROM generate_series(10, 29) id;
+                UPDATE item SET parent_id = 1 WHERE id = 3""");
+
+        feed.assertCopies("item");
+    }
+
     /** The server of this tag omits these rows from transition tables. */
     @Test
     @Tag("postgres18")
