@@ -77,6 +77,22 @@ public final class CopyText {
         }
     }
 
+    /** Returns the image of the unescaped values between {@code starts} and {@code ends} in {@code text}. A negative start stands for NULL. */
+    public byte[] parseRanges(byte[] text, int[] starts, int[] ends) {
+        try {
+            for (int column = 0; column < columns.length; column++) {
+                if (starts[column] < 0) {
+                    writer.addNull();
+                } else {
+                    addValue(column, text, starts[column], ends[column]);
+                }
+            }
+            return finishRow();
+        } catch (MalformedDataException e) {
+            throw discardRow(e);
+        }
+    }
+
     /** Returns the image of the unescaped text that {@code values} has for each column index. */
     public <E extends Exception> byte[] parseValues(TextSource<E> values) throws E {
         String[] texts = new String[columns.length];

@@ -40,6 +40,12 @@ final class RecordParser {
     /** The offset of the parenthesis or comma before each field of the current record, and of the closing parenthesis. */
     private final int[] delimiters;
 
+    private final int[] valueStarts;
+    private final int[] valueEnds;
+
+    /** Whether the current record has a backslash or two adjacent quotes. */
+    private boolean hasEscape;
+
     /**
      * A column can change among integer, oid and the reg* types, and back, without a rewrite of the table. The text of a
      * value differs among them. Other such changes keep the value's image, or give text that does not parse.
@@ -61,6 +67,8 @@ final class RecordParser {
         checks = columns.stream().map(column -> chooseCheck(column, layouts)).toArray(FieldCheck[]::new);
         fieldsByCount = new int[layouts.getMaxFieldCount() + 2][];
         delimiters = new int[layouts.getMaxFieldCount() + 2];
+        valueStarts = new int[columns.size()];
+        valueEnds = new int[columns.size()];
     }
 
     private static FieldCheck chooseCheck(Column column, RecordLayouts layouts) {
@@ -86,27 +94,50 @@ final class RecordParser {
             return null;
         }
         boolean mayHaveObsoleteLabel = xid < layouts.labels().lastAdditionXid();
+        boolean isLiteral = !hasEscape && !UntranslatableText.isEscapedRecord(record);
+        for (int column = 0; column < fields.length; column++) {
+            int field = fields[column];
+            if (field == fieldCount) {
+                isLiteral = false;
+            } else if (!passesCheck(text, field, column)
+                    || (mayHaveObsoleteLabel && !hasCurrentLabel(text, field, column, xid))) {
+                return null;
+            }
+        }
+        try {
+            return isLiteral ? parseLiteralFields(text, fields) : parseAsLine(record, fields, fieldCount, line);
+        } catch (MalformedDataException e) {
+            return null;
+        }
+    }
+
+    /** Parses the values where they are, which is the usual case. */
+    private byte[] parseLiteralFields(byte[] text, int[] fields) {
+        for (int column = 0; column < fields.length; column++) {
+            int start = delimiters[fields[column]] + 1;
+            int end = delimiters[fields[column] + 1];
+            int quoteLength = end - start > 1 && text[start] == '"' ? 1 : 0;
+            valueStarts[column] = start == end ? -1 : start + quoteLength;
+            valueEnds[column] = end - quoteLength;
+        }
+        return copyText.parseRanges(text, valueStarts, valueEnds);
+    }
+
+    private byte[] parseAsLine(ByteBuffer record, int[] fields, int fieldCount, ByteWriter line) {
         line.clear();
         for (int column = 0; column < fields.length; column++) {
             int field = fields[column];
             if (field == fieldCount) {
                 writeInitialValue(columns.get(column), line);
-            } else if (passesCheck(text, field, column)
-                    && (!mayHaveObsoleteLabel || hasCurrentLabel(text, field, column, xid))) {
-                writeCopyField(text, delimiters[field] + 1, delimiters[field + 1], line);
             } else {
-                return null;
+                writeCopyField(record.array(), delimiters[field] + 1, delimiters[field + 1], line);
             }
             line.writeByte(column == fields.length - 1 ? '\n' : '\t');
         }
-        try {
-            byte[] image = copyText.parseLine(line.getArray(), 0, line.size());
-            return UntranslatableText.isEscapedRecord(record)
-                    ? UntranslatableText.markIfEscaped(image, line.getArray(), line.size())
-                    : image;
-        } catch (MalformedDataException e) {
-            return null;
-        }
+        byte[] image = copyText.parseLine(line.getArray(), 0, line.size());
+        return UntranslatableText.isEscapedRecord(record)
+                ? UntranslatableText.markIfEscaped(image, line.getArray(), line.size())
+                : image;
     }
 
     /** Returns the text of keys among which is that of {@code record}, or an empty list if they cannot be determined. */
@@ -220,12 +251,16 @@ final class RecordParser {
         int last = record.arrayOffset() + record.remaining() - (UntranslatableText.isEscapedRecord(record) ? 2 : 1);
         int fieldCount = 1;
         boolean quoted = false;
+        hasEscape = false;
         delimiters[0] = record.arrayOffset();
         for (int index = delimiters[0] + 1; index < last && fieldCount < delimiters.length - 1; index++) {
             if (text[index] == '"') {
                 quoted = !quoted;
+                hasEscape |= text[index + 1] == '"';
             } else if (text[index] == ',' && !quoted) {
                 delimiters[fieldCount++] = index;
+            } else if (text[index] == '\\') {
+                hasEscape = true;
             }
         }
         delimiters[fieldCount] = last;
