@@ -192,15 +192,21 @@ public final class CatalogRecorder {
 
     /** Returns the ids of those partitions of {@code tables} that {@code previous} lacks and that have no row in the snapshot. */
     private static List<Long> findEmptyPartitions(
-            Connection snapshot, List<TableFingerprint> tables, Map<Long, TableFingerprint> previous) throws SQLException {
+            Connection snapshot, List<TableFingerprint> tables, Map<Long, TableFingerprint> previous)
+            throws SQLException {
         long[] newIds = tables.stream()
                 .flatMap(table -> table.leaves().keySet().stream()
-                        .filter(id -> !previous.getOrDefault(table.id(), table).leaves().containsKey(id)))
+                        .filter(id -> !previous.getOrDefault(table.id(), table)
+                                .leaves()
+                                .containsKey(id)))
                 .mapToLong(Long::longValue)
                 .toArray();
         return newIds.length == 0 || !SourceFormat.readFormat(snapshot).isAtLeast(SourceFormat.V7)
                 ? List.of()
                 : Sql.queryRows(
-                        snapshot, Sql.getResource(CatalogRecorder.class, "list-empty-relations.sql"), row -> row.getLong(1), (Object) newIds);
+                        snapshot,
+                        Sql.getResource(CatalogRecorder.class, "list-empty-relations.sql"),
+                        row -> row.getLong(1),
+                        (Object) newIds);
     }
 }

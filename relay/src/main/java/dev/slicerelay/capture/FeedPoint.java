@@ -21,7 +21,8 @@ public record FeedPoint(Horizon horizon, Definition definition, CatalogState sta
 
     /** Returns whether the catalog state shows that {@code relation} has no row at this horizon. */
     public boolean isKnownEmpty(LeafRelation relation) {
-        return horizon.getNumber() == horizon.catalogStateId() && state.emptyRelationIds().contains(relation.id());
+        return horizon.getNumber() == horizon.catalogStateId()
+                && state.emptyRelationIds().contains(relation.id());
     }
 
     /** Returns a new set of all table indexes. */

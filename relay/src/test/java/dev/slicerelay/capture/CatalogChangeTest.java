@@ -3,11 +3,11 @@ package dev.slicerelay.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
-import dev.slicerelay.model.Position;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -73,7 +73,8 @@ class CatalogChangeTest {
     @Test
     void emptyPartitionNeedsNoRead() throws SQLException {
         feed.stopFeed();
-        database.execute("CREATE TABLE sale_2 PARTITION OF sale FOR VALUES FROM (20) TO (30); INSERT INTO sale VALUES (21); DELETE FROM sale_2");
+        database.execute(
+                "CREATE TABLE sale_2 PARTITION OF sale FOR VALUES FROM (20) TO (30); INSERT INTO sale VALUES (21); DELETE FROM sale_2");
         Position created = Horizons.appendHorizon(feed.source);
         database.execute("INSERT INTO sale VALUES (22)");
         Position filled = Horizons.appendHorizon(feed.source);
@@ -91,7 +92,8 @@ class CatalogChangeTest {
             Sql.executeScript(snapshot, "SELECT 1");
             database.execute("TRUNCATE sale_1");
 
-            assertThat(Sql.queryLong(snapshot, "SELECT count(*) WHERE slicerelay.is_empty('public.sale_1'::regclass)")).isZero();
+            assertThat(Sql.queryLong(snapshot, "SELECT count(*) WHERE slicerelay.is_empty('public.sale_1'::regclass)"))
+                    .isZero();
         }
     }
 

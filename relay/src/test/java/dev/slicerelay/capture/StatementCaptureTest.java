@@ -80,9 +80,11 @@ class StatementCaptureTest {
 
     @Test
     void failureToFormatRowsCausesCopyAndNoErrorOfTheWriter() {
+        // The stored rows fit in work_mem, and their text does not.
+        assertChange("INSERT INTO item SELECT id, NULL, repeat(md5(id::text), 2000) FROM generate_series(10, 29) id");
         PostgresServer.getShared().getDatabase(TestFeed.getName(database)).execute("""
                 SET work_mem = '64kB'; SET temp_file_limit = 0;
-                INSERT INTO item SELECT id, NULL, repeat(md5(id::text), 2000) FROM generate_series(10, 29) id;
+                DELETE FROM item WHERE id >= 10;
                 UPDATE item SET parent_id = 1 WHERE id = 3""");
 
         feed.assertCopies("item");

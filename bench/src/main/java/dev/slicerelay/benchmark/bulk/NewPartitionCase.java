@@ -30,7 +30,8 @@ final class NewPartitionCase extends BulkCase {
     @Override
     ObjectNode measureRound(BulkCluster cluster, int round) throws Exception {
         int day = partitionCount + 1 + round;
-        ObjectNode figures = cluster.measureStatement("CREATE TABLE sale_" + day + " PARTITION OF sale FOR VALUES IN (" + day + ")");
+        ObjectNode figures =
+                cluster.measureStatement("CREATE TABLE sale_" + day + " PARTITION OF sale FOR VALUES IN (" + day + ")");
         cluster.getSource().execute("INSERT INTO sale_" + day + " (day, branch_id) VALUES (" + day + ", 2)");
         return figures;
     }

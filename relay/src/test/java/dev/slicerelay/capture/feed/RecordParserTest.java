@@ -29,8 +29,8 @@ class RecordParserTest {
             new Column(1, "id", ValueKind.INTEGER, 0, "bigint", true),
             new Column(2, "name", ValueKind.TEXT, 0, "text", false),
             new Column(3, "note", ValueKind.TEXT, 0, "text", false));
-    private static final Schema SCHEMA =
-            new Schema(0, List.of(new Table(1, "public", "item", COLUMNS, List.of(0), List.of(), List.of())), List.of());
+    private static final Schema SCHEMA = new Schema(
+            0, List.of(new Table(1, "public", "item", COLUMNS, List.of(0), List.of(), List.of())), List.of());
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final RecordParser parser = createParser();
@@ -38,13 +38,18 @@ class RecordParserTest {
     @Test
     void imageHasTheValuesOfRandomRecords() {
         for (int trial = 0; trial < 20_000; trial++) {
-            @Nullable String[] values = {
-                Integer.toString(trial), random.nextInt(5) == 0 ? null : generateText(), random.nextInt(5) == 0 ? null : generateText()
+            @Nullable
+            String[] values = {
+                Integer.toString(trial),
+                random.nextInt(5) == 0 ? null : generateText(),
+                random.nextInt(5) == 0 ? null : generateText()
             };
 
-            byte[] image = parseRecord("(" + values[0] + "," + quoteValue(values[1]) + "," + quoteValue(values[2]) + ")");
+            byte[] image =
+                    parseRecord("(" + values[0] + "," + quoteValue(values[1]) + "," + quoteValue(values[2]) + ")");
 
-            assertThat(image).isEqualTo(CopyText.forRows(SCHEMA, 0).<RuntimeException>parseValues(column -> values[column]));
+            assertThat(image)
+                    .isEqualTo(CopyText.forRows(SCHEMA, 0).<RuntimeException>parseValues(column -> values[column]));
         }
     }
 
@@ -55,7 +60,8 @@ class RecordParserTest {
 
             byte[] image = parseRecord(record);
 
-            if (!record.contains("\"") && record.chars().filter(character -> character == ',').count() != 2) {
+            if (!record.contains("\"")
+                    && record.chars().filter(character -> character == ',').count() != 2) {
                 assertThat(image).as(record).isNull();
             }
         }
@@ -80,7 +86,8 @@ class RecordParserTest {
 
     private static RecordParser createParser() {
         List<Attribute> attributes = IntStream.rangeClosed(1, COLUMNS.size())
-                .mapToObj(number -> ControlJson.parseValue("[" + number + "," + number + ",25,\"VERIFIABLE\",0,1,null]", Attribute.class))
+                .mapToObj(number -> ControlJson.parseValue(
+                        "[" + number + "," + number + ",25,\"VERIFIABLE\",0,1,null]", Attribute.class))
                 .toList();
         Leaf leaf = new Leaf(1, "1", COLUMNS.size(), attributes, List.of());
         return new RecordParser(SCHEMA, 0, new RecordLayouts(leaf, leaf, new LabelHistory(0, Map.of())));
