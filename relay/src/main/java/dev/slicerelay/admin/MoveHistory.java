@@ -49,8 +49,8 @@ public final class MoveHistory {
     }
 
     /**
-     * Returns up to {@code limit} moves, the latest first, or the one at {@code horizon}. Without {@code fleet}, it reads the state of their
-     * offices. That precedes the deliveries, so that each position has its delivery.
+     * Returns up to {@code limit} large or recent moves, or the one at {@code horizon}. Those with the most waiting devices come first, and then
+     * the latest. Without {@code fleet}, it reads the state of their offices. That precedes the deliveries, so that each position has its delivery.
      */
     public static List<Move> readMoves(Source source, @Nullable FleetStatus fleet, @Nullable Long horizon, int limit)
             throws SQLException {
@@ -87,6 +87,7 @@ public final class MoveHistory {
                 reports.getFirst().position().horizon());
         return reports.stream()
                 .map(new MoveHistory(history, offices, deliveries)::createMove)
+                .sorted(Comparator.comparingInt(move -> -move.waiting().size()))
                 .toList();
     }
 

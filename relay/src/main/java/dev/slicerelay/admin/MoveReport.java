@@ -9,4 +9,11 @@ import java.util.List;
  *
  * @param relayMillis the time from the horizon's creation until the relay could deliver it
  */
-record MoveReport(Position position, long relayMillis, List<Move.TableRows> tables, List<OfficeChangeCounts> offices) {}
+record MoveReport(Position position, long relayMillis, List<Move.TableRows> tables, List<OfficeChangeCounts> offices) {
+    /** Returns the sum of the changed rows of {@link #offices}. */
+    long countRows() {
+        return offices.stream()
+                .mapToLong(office -> (long) office.gainedRows() + office.lostRows() + office.updatedRows())
+                .sum();
+    }
+}

@@ -124,6 +124,7 @@ record SourceStateStore(Connection connection, String relay, StatePublisher.Poll
                         move.position().horizon(),
                         move.position().createdMicros(),
                         move.offices().size(),
+                        move.countRows(),
                         Json.formatValue(move));
             }
             Sql.executeUpdate(connection, loadStatement("prune-moves.sql"));

@@ -8,6 +8,7 @@ import dev.slicerelay.system.ClusterFixture;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -85,12 +86,47 @@ class MovesTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void smallMovesDoNotDisplaceALargeOne() {
+        fixture.getSource().execute(SCHEMA);
+        fixture.installRules(RULES);
+        String relay = cluster.startRelay().getAddress();
+        OfficeProcess online = startOffice("1", relay);
+        OfficeProcess offline = startOffice("2", relay);
+        fixture.awaitExactSlices();
+        offline.stop();
+        fixture.commitSql("UPDATE branch SET list_id = CASE id WHEN 2 THEN 1 END WHERE id < 3");
+        fixture.awaitExactSlices(List.of(online));
+        long horizon = awaitMove(1, "2").path("horizon").asLong();
+
+        fixture.commitSql("INSERT INTO price_list VALUES (2); UPDATE branch SET list_id = 2 WHERE id = 1");
+        for (int index = 0; index < 105; index++) {
+            fixture.commitSql(
+                    index == 0
+                            ? "INSERT INTO price SELECT id, 2, 0 FROM generate_series(40001, 41000) id"
+                            : "UPDATE price SET amount = amount + 1 WHERE list_id = 2");
+            // Waiting gives each statement a horizon of its own.
+            long expectedAmount = index;
+            await().pollInterval(Duration.ofMillis(5))
+                    .atMost(ClusterFixture.TIMEOUT)
+                    .until(() -> online.getDatabase().queryLong("SELECT count(*) FROM price WHERE amount = " + expectedAmount) == 1000);
+        }
+        await().atMost(ClusterFixture.TIMEOUT)
+                .until(() -> fixture.getSource().queryLong("SELECT count(*) FROM slicerelay.move") == 101);
+
+        JsonNode move = awaitMove(10, "2");
+        assertThat(move.path("horizon").asLong()).isEqualTo(horizon);
+        assertDelivery(findOffice(move, "1"), relay);
+        assertThat(fixture.readJson("moves", "--limit", "1").at("/0/horizon").asLong())
+                .isGreaterThan(horizon + 100);
+    }
+
     private OfficeProcess startOffice(String officeId, String relay, String... options) {
         return cluster.startOffice(
                 officeId, cluster.createOfficeDatabase(officeId, DatabaseKind.SQLITE), List.of(relay), options);
     }
 
-    /** Returns the latest of {@code moveCount} moves, once exactly {@code waitingIds} wait for it. */
+    /** Returns the first of {@code moveCount} moves, once exactly {@code waitingIds} wait for it. */
     private JsonNode awaitMove(int moveCount, String... waitingIds) {
         return await().atMost(ClusterFixture.TIMEOUT)
                 .until(

@@ -3,6 +3,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.move (
     horizon bigint PRIMARY KEY,
     created_micros bigint NOT NULL,
     office_count integer NOT NULL,
+    -- The sum of the changed rows of those offices.
+    row_count bigint NOT NULL,
     report text NOT NULL
 );
 
