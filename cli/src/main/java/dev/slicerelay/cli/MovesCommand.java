@@ -38,7 +38,8 @@ final class MovesCommand extends SourceCommand {
             names = "--limit",
             paramLabel = "COUNT",
             defaultValue = "10",
-            description = "The number of moves, half of which are the largest of the last day. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "The number of moves, half of which are the largest of the last day. Default: ${DEFAULT-VALUE}.")
     private int limit;
 
     @Override

@@ -109,7 +109,9 @@ class MovesTest {
             long expectedAmount = index;
             await().pollInterval(Duration.ofMillis(5))
                     .atMost(ClusterFixture.TIMEOUT)
-                    .until(() -> online.getDatabase().queryLong("SELECT count(*) FROM price WHERE amount = " + expectedAmount) == 1000);
+                    .until(() -> online.getDatabase()
+                                    .queryLong("SELECT count(*) FROM price WHERE amount = " + expectedAmount)
+                            == 1000);
         }
         await().atMost(ClusterFixture.TIMEOUT)
                 .until(() -> fixture.getSource().queryLong("SELECT count(*) FROM slicerelay.move") == 101);
