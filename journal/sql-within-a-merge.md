@@ -18,6 +18,11 @@ products. The machine was shared, at a load average of 25 to 50. A plain merge t
 Each build made two gains and two losses, an hour apart and not alternately. The later runs had a writer that commits every 5 ms, and none of
 its writes failed. With FTS5 it waits while 30 MB of the index's pages go through the WAL. A trigger or an index adds up to 7 MiB to the peak of 95 MiB.
 
+The aim was twice a plain merge, plus the object's cost in one `INSERT … SELECT`. With SQLite 3.40, that cost was 0.4 s for the trigger, 1.0 s for
+FTS5, 1.1 to 1.2 s for the expression index and nothing measurable for the partial one. FTS5 misses the aim by 0.2 to 0.8 s, and the others meet it
+once the code is compiled. FTS5 also writes 150 MB of temporary files, since each of its pages is journaled and passes through the overlay.
+The host's speed varied twofold within minutes, so these ratios are rough.
+
 ## How SQL can see the merged pages
 
 | Option | Outcome |
@@ -60,6 +65,9 @@ A view with `INSTEAD OF` triggers would have saved storing each row in a tempora
 The first plan was to detect what a trigger reads by watching the root pages in the VFS. A page that the transaction has changed stays in
 SQLite's cache, so that proves nothing. `EXPLAIN` lists the b-trees of all nested programs, and only external content needs a rule of its own.
 
+Deletes are replayed in key order, because FTS5 flushes whenever its rowids descend. Losing a list of the first load took 5.7 s before and 5.2 s
+after that change, one run each, which is within the noise.
+
 A trigger that writes its own table still costs that table its merge: 21 to 25 s for 183,000 products, against 35 to 41 s before, and without the
 write lock. That profile is flat. Each row reads and writes random index leaves, and each of those is an upcall.
 
@@ -80,3 +88,4 @@ Keeping every savepoint below SQLite's spill threshold would need no setting, bu
 
 Only a change that adds tables or columns merges. Adopting the pages of an arbitrary migration was considered, but the merge's own queries
 use the old names, and a change of key needs the delivery's rows. The rolled-back migration of a first load already gave the rest.
+A gain that also adds a column took 1.3 s.
