@@ -27,7 +27,9 @@ commit. The machine was shared, and its host took up to 40% of the processors.
 | Gain of 483,000 rows, two `reload` entries | 0.80, 1.00, 0.98 | 1.05, 1.05, 0.99 |
 | Its loss | 1.00, 1.01, 0.93 | 0.94, 1.00, 0.98 |
 | Gain of 72,000 rows with an entry for each, first version | 0.62, 0.59, 0.60, 0.54 | 1.20, 1.27, 1.14, 1.26 |
+| The same, with entries formatted while they are written | 0.87, 0.46, 0.46 | 0.96, 0.77, 0.44 |
+| Its loss | 0.63, 0.37, 0.40 | 0.78, 0.59, 0.83 |
 
 A move exceeds the limit, so it costs one pass over the chunks' headers. The worst case is a delivery just below the limit. The wrong guess was that
 72,000 small objects would not matter: with a young generation of 3 MB and only the first compiler tier, a map and a list of them are the likely reason that the
-delivery's CPU doubled. Entries are now formatted while they are written, from packed keys. That version has not been timed.
+delivery's CPU doubled. Entries are now formatted while they are written, from packed keys. The medians still differ by 0.3 s, within a noise of the same size.
