@@ -38,4 +38,14 @@ Rounds evaluate a row once for each change of its inputs. A long chain in which 
 | 30% of 1,500 such chains move | 0.4 and 0.8 |
 | 30% of the customers of 54 million rows move, without self-references; 80% | 5.6 and 4.2; 11.5 |
 
-The figures of the problem came from a whole relay, and do not compare with these.
+The figures of the problem came from a whole relay, and do not compare with these. The old and the new code also ran one after the other, once, while the host took up to half of the CPU time:
+
+| | Before | After |
+|---|---|---|
+| The tree's gain, twice | 5.8, 5.9 s | 2.6, 5.0 s |
+| Its loss, twice | 8.9, 9.2 s | 5.4, 6.2 s |
+| A list's move with self-references, second and third time | 2.1, 1.8 s | 0.5, 0.9 s |
+| 80% of 250,000 customers move, with self-references | 7.2 s; 12.8 CPU-s | 7.8 s; 8.7 CPU-s |
+| 2,000 batches of 100 new order lines, with self-references | 11.3 CPU-s | **15.7 CPU-s** |
+
+The tree needs the same CPU time as before, and gains only from more cores. The last row may be a real cost: a product that gains one office is now united from all of its inputs again. Mutual references were not timed.
