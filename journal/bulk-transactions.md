@@ -39,7 +39,7 @@ chunk of a statement, so two fifths of that update became records, until the wri
 ## What stands in the way
 
 **The aim is missed.** Of the 21 CPU-s, parsing both images of each record takes 7, comparing with the stored rows 4, packing 2, the compiler 3 and the spill 2. No other step has a tenth.
-A transaction that deletes and inserts the same keys still takes the old path, and deletes are applied by one thread.
+A transaction that deletes and inserts the same keys is still reduced in partitions, and deletes are applied by one thread.
 
 ## A backlog of small batches
 

@@ -69,6 +69,9 @@ final class NetChange implements Closeable {
     private final List<MultisetChange> multisetChanges = new ArrayList<>();
     private long memoryBytes;
 
+    /** False only if records are missing, so that a key has two of {@link #upsertedImages}. */
+    private boolean hasDistinctKeys = true;
+
     /** Only the whole batch has one, from when it has spilled. */
     private @Nullable RecordLog recordLog;
 
@@ -182,10 +185,7 @@ final class NetChange implements Closeable {
     void emitChanges(RowSink sink, List<LeafRelation> relations, IntUnaryOperator triggerCounts) throws IOException {
         reduceCounts();
         emitDeletes(reusedKeys, sink, relations);
-        for (TableBytes image : upsertedImages) {
-            LeafRelation relation = relations.get(image.table);
-            sink.upsertRow(relation.table(), relation.getPartition(), image.bytes);
-        }
+        emitUpserts(sink, relations);
         for (TablePatch change : patches) {
             LeafRelation relation = relations.get(change.table);
             sink.patchRow(relation.table(), relation.getPartition(), change.patch.image(), change.patch.keptColumns());
@@ -210,6 +210,25 @@ final class NetChange implements Closeable {
             // A row that moves to another partition is upserted first, and so stays the same row.
             recordLog.emitDeletes(sink, relations);
         }
+    }
+
+    /** A partition of a spilled batch has ranges of neighboring keys, which the store can write together. */
+    private void emitUpserts(RowSink sink, List<LeafRelation> relations) {
+        if (depth == 0 || !hasDistinctKeys) {
+            for (TableBytes image : upsertedImages) {
+                LeafRelation relation = relations.get(image.table);
+                sink.upsertRow(relation.table(), relation.getPartition(), image.bytes);
+            }
+            return;
+        }
+        Map<LeafRelation, List<byte[]>> imagesByRelation = new LinkedHashMap<>();
+        for (TableBytes image : upsertedImages) {
+            imagesByRelation
+                    .computeIfAbsent(relations.get(image.table), _ -> new ArrayList<>())
+                    .add(image.bytes);
+        }
+        imagesByRelation.forEach(
+                (relation, images) -> sink.upsertDistinctRows(relation.table(), relation.getPartition(), images));
     }
 
     private static void emitDeletes(List<TableBytes> keys, RowSink sink, List<LeafRelation> relations) {
@@ -282,7 +301,7 @@ final class NetChange implements Closeable {
                         .computeIfAbsent(key, _ -> new ColumnReducer(tables.get(row.table)))
                         .addImage(row.bytes, netCount);
             } else if (netCount > 0) {
-                upsertedKeys.add(key);
+                hasDistinctKeys &= upsertedKeys.add(key);
                 upsertedImages.add(row);
             } else if (netCount < 0) {
                 oldKeys.add(key);

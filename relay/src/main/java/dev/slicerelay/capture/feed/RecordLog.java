@@ -94,7 +94,8 @@ final class RecordLog implements AutoCloseable {
                 reduced.add(record);
                 continue;
             }
-            if (record.isPartial()) {
+            // A block would need several more copies of a very large row in memory.
+            if (record.isPartial() || countBytes(record) > BLOCK_BYTES) {
                 reduced.add(record);
                 continue;
             }
@@ -104,6 +105,11 @@ final class RecordLog implements AutoCloseable {
         deletes.storeBlock();
         filter.addHashes(hashes.elements(), hashes.size());
         reduction.acceptRecords(reduced);
+    }
+
+    private static long countBytes(ChangeRecord record) {
+        return (record.oldImage() == null ? 0L : record.oldImage().length)
+                + (record.newImage() == null ? 0 : record.newImage().length);
     }
 
     private long hashKey(int leaf, Row row) {
