@@ -32,8 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class AssignedReplica extends StoreReplica<AssignedStore> {
     private static final Logger LOG = LoggerFactory.getLogger(AssignedReplica.class);
 
-    /** Early writes start if this many rows arrive within {@link #EARLY_START_NANOS}, and then take this many at a time. */
-    static final int EARLY_ROW_COUNT = 1 << 14;
+    static final int DEFAULT_EARLY_ROW_COUNT = 1 << 14;
 
     private static final long EARLY_START_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -42,6 +41,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     private final Path spillDirectory;
     private final LongSupplier nanoClock;
+    private final int earlyRowCount;
 
     private @Nullable StagedUpdate update;
     private boolean mayWriteEarly;
@@ -50,7 +50,14 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
     private RowEraser eraser = new RowEraser();
 
     public AssignedReplica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
+        this(directory, hub, options, checkpointInterval, DEFAULT_EARLY_ROW_COUNT);
+    }
+
+    /** Early writes start if {@code earlyRowCount} rows arrive within {@link #EARLY_START_NANOS}, and then take that many at a time. */
+    public AssignedReplica(
+            Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval, int earlyRowCount) {
         super(directory, hub, options, checkpointInterval, "its parent");
+        this.earlyRowCount = earlyRowCount;
         spillDirectory = directory.resolve(LEDGER_DIRECTORY);
         nanoClock = options.nanoClock();
         hub.allowUnconfirmedAdmission();
@@ -164,7 +171,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     private void writeEarly(StagedUpdate staged) {
         mayWriteEarly &= hasEarlyWrites() || nanoClock.getAsLong() - staged.startNanos < EARLY_START_NANOS;
-        if (mayWriteEarly && staged.getRowCount() - staged.getTakenRowCount() >= EARLY_ROW_COUNT) {
+        if (mayWriteEarly && staged.getRowCount() - staged.getTakenRowCount() >= earlyRowCount) {
             staged.takeRows(parts -> lockStore().writeRows(parts));
         }
     }

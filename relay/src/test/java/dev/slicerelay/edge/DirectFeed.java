@@ -57,13 +57,18 @@ public final class DirectFeed implements AutoCloseable {
     private long backgroundNanos;
 
     public DirectFeed(Path directory) {
+        this(directory, AssignedReplica.DEFAULT_EARLY_ROW_COUNT);
+    }
+
+    DirectFeed(Path directory, int earlyRowCount) {
         parent =
                 new Replica(directory.resolve("parent"), createHub(), createOptions(Runnable::run), Duration.ofDays(1));
         edge = new AssignedReplica(
                 directory.resolve("edge"),
                 createHub(),
                 createOptions(task -> backgroundNanos += measureNanos(task)),
-                Duration.ofDays(1));
+                Duration.ofDays(1),
+                earlyRowCount);
         edgeHub = new EdgeHub(parent, () -> clockNanos, new SplittableRandom(1), this::submitParentTask);
         feed = createFeed();
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Commits, changes of the scope and reconnections fall between any two steps of the feed. Half of the seeds use union sets. */
+/** Commits, changes of the scope and reconnections fall between any two steps of the feed. Half of the seeds use union sets, and half write each batch early. */
 class FeedPropertyTest {
     private static final int MAX_OFFICES = 100;
 
@@ -42,7 +42,7 @@ class FeedPropertyTest {
         Random random = new Random(seed);
         Definition definition = RandomDefinitions.createDefinition(random);
         RandomDatabase database = new RandomDatabase(random, definition, MAX_OFFICES, 60, true);
-        try (DirectFeed feed = new DirectFeed(directory)) {
+        try (DirectFeed feed = new DirectFeed(directory, seed % 4 < 2 ? 1 : AssignedReplica.DEFAULT_EARLY_ROW_COUNT)) {
             feed.parent.beginRebuild(definition);
             IntStream.range(0, definition.schema().tables().size())
                     .forEach(table -> feed.parent.loadRows(table, 0, database.getImages(table)));

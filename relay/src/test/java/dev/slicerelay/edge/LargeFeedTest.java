@@ -95,7 +95,7 @@ class LargeFeedTest extends ItemFeedFixture {
         commitAndCheck();
         List<Object> before = FeedPropertyTest.readStore(feed.getEdgeStore(), feed.getOffices());
         IntStream.range(0, 100).forEach(id -> feed.parent.deleteRow(SHARE, 0, encodeRow(id)));
-        IntStream.range(1, 4 * AssignedReplica.EARLY_ROW_COUNT)
+        IntStream.range(1, 4 * AssignedReplica.DEFAULT_EARLY_ROW_COUNT)
                 .filter(id -> id % 7 > 0)
                 .forEach(id -> feed.parent.upsertRow(ITEM, 0, encodeRow(id, 1 + id % 5 % 3, createValue(id, 20))));
         feed.commitBatch();
@@ -118,7 +118,7 @@ class LargeFeedTest extends ItemFeedFixture {
         }
         if (interruption == Interruption.NEW_STREAM) {
             // The undone rows never arrive, and their ids are freed.
-            IntStream.range(ITEM_COUNT, 4 * AssignedReplica.EARLY_ROW_COUNT)
+            IntStream.range(ITEM_COUNT, 4 * AssignedReplica.DEFAULT_EARLY_ROW_COUNT)
                     .forEach(id -> feed.parent.deleteRow(ITEM, 0, encodeRow(id)));
             disconnectBeyondTheWindow();
             feed.edge.writeCheckpoint();

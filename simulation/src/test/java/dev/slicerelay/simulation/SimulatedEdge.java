@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The production {@link ParentFeed}, {@link AssignedReplica} and {@link DeliveryHub}. Its store is checked after every commit. */
 final class SimulatedEdge extends SimulatedNode {
+    private static final int EARLY_ROW_COUNT = 2;
+
     final ModelRegions.ModelScope scope;
 
     /** Decodes the edge's present stream, which may span connections. */
@@ -45,7 +47,7 @@ final class SimulatedEdge extends SimulatedNode {
         private final SimulatedProcess process = new SimulatedProcess(environment);
         private final DeliveryHub hub = createHub(process);
         private final AssignedReplica replica =
-                new AssignedReplica(disk.getDirectory(), hub, ledgerOptions, Duration.ofDays(1));
+                new AssignedReplica(disk.getDirectory(), hub, ledgerOptions, Duration.ofDays(1), EARLY_ROW_COUNT);
         private final EdgeHub edgeHub = createEdgeHub(process, replica);
         private final Executor thread = process.createThread(environment.chooseInt(1, 30));
         private final ParentFeed feed = new ParentFeed(replica, this::runWrite, environment.queue::getNanos);
@@ -80,12 +82,15 @@ final class SimulatedEdge extends SimulatedNode {
 
         private void runWrite(Runnable task) {
             thread.execute(() -> {
+                boolean wasWriteLocked = isWriteLocked();
                 task.run();
-                checkWrite();
+                if (!isWriteLocked()) {
+                    checkWrite(wasWriteLocked);
+                }
             });
         }
 
-        private void checkWrite() {
+        private void checkWrite(boolean endsEarlyWrites) {
             StoreReplica.Published<AssignedStore> published = replica.getPublished();
             if (published == null) {
                 rebuildCount += checked == null ? 0 : 1;
@@ -98,9 +103,13 @@ final class SimulatedEdge extends SimulatedNode {
                 wasRebuilt = true;
                 openedHorizon = published.ledger().getHead().horizon();
             }
-            if (published != null
+            boolean hasCommitted = published != null
                     && (!published.equals(checked)
-                            || !published.ledger().getHead().equals(checkedPosition))) {
+                            || !published.ledger().getHead().equals(checkedPosition));
+            if (published != null && (hasCommitted || endsEarlyWrites)) {
+                environment.recordCoverageIf(
+                        endsEarlyWrites,
+                        hasCommitted ? CoveragePoint.EDGE_COMMITTED_EARLY_WRITES : CoveragePoint.EDGE_UNDID_EARLY_WRITES);
                 checkStore(published.store());
                 checkedPosition = published.ledger().getHead();
             }
@@ -130,6 +139,12 @@ final class SimulatedEdge extends SimulatedNode {
     @Override
     Instance getInstance() {
         return instance;
+    }
+
+    @Override
+    boolean isWriteLocked() {
+        StoreReplica.Published<AssignedStore> published = instance.replica.getPublished();
+        return published != null && !published.store().isBetweenBatches();
     }
 
     Optional<FeedConnection> getConnection() {

@@ -77,6 +77,11 @@ abstract sealed class SimulatedNode permits SimulatedRelay, SimulatedEdge {
 
     abstract void crash();
 
+    /** Returns whether the writer holds the store's lock between two events. The real lock excludes nobody in one thread. */
+    boolean isWriteLocked() {
+        return false;
+    }
+
     /** Waits for the checkpoint, whose thread is the only one outside the simulation's control. */
     void writeCheckpoint() {
         getInstance().replica().writeCheckpoint();
@@ -88,16 +93,16 @@ abstract sealed class SimulatedNode permits SimulatedRelay, SimulatedEdge {
                 environment.random,
                 process.createPool(environment.chooseInt(1, 100)),
                 process.createPool(environment.chooseInt(1, 100)),
-                process.createPool(environment.chooseInt(1, 100)),
-                process.createPool(environment.chooseInt(1, 1500)),
-                process.createPool(environment.chooseInt(1, 100)),
-                process.createPool(environment.chooseInt(1, 1500)));
+                process.createReaderPool(environment.chooseInt(1, 100), this::isWriteLocked),
+                process.createReaderPool(environment.chooseInt(1, 1500), this::isWriteLocked),
+                process.createReaderPool(environment.chooseInt(1, 100), this::isWriteLocked),
+                process.createReaderPool(environment.chooseInt(1, 1500), this::isWriteLocked));
         return new DeliveryHub(runtime, deliveryOptions, new Observer(process.createThread(500)));
     }
 
     /** It draws no random number until an edge connects. */
     EdgeHub createEdgeHub(SimulatedProcess process, StoreReplica<?> replica) {
-        return new EdgeHub(replica, environment.queue::getNanos, environment.random, process.createPool(100));
+        return new EdgeHub(replica, environment.queue::getNanos, environment.random, process.createReaderPool(100, this::isWriteLocked));
     }
 
     private record Observer(Executor sourceWriter) implements SessionObserver {

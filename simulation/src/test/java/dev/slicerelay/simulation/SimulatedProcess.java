@@ -3,6 +3,7 @@ package dev.slicerelay.simulation;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** One run of a node. Its tasks wait while it is paused, and never run once it is killed. */
 final class SimulatedProcess {
@@ -50,6 +51,20 @@ final class SimulatedProcess {
     /** Returns the model of a thread pool, whose tasks complete in any order. */
     Executor createPool(double maxDelayMillis) {
         return task -> scheduleAt(environment.chooseDeadline(0.01, maxDelayMillis), task);
+    }
+
+    /** As {@link #createPool}, for tasks that take the store's read lock. They wait while {@code isWriteLocked}. */
+    Executor createReaderPool(double maxDelayMillis, BooleanSupplier isWriteLocked) {
+        Executor pool = createPool(maxDelayMillis);
+        return task -> pool.execute(() -> runReader(task, isWriteLocked));
+    }
+
+    private void runReader(Runnable task, BooleanSupplier isWriteLocked) {
+        if (isWriteLocked.getAsBoolean()) {
+            scheduleAt(environment.chooseDeadline(1, 50), () -> runReader(task, isWriteLocked));
+        } else {
+            task.run();
+        }
     }
 
     /** Returns the model of one thread, whose tasks run in submission order. */
