@@ -201,15 +201,15 @@ final class ParentConnector {
         link.startWriter();
         AtomicReference<Link.@Nullable Listener> session = new AtomicReference<>();
         link.execute(() -> session.set(sessionFactory.apply(link)));
-        ParentFailover failover = new ParentFailover(
+        ParentProber prober = new ParentProber(
                 parents.stream().filter(other -> !other.equals(parent)).toList(),
                 getClient(token.fingerprint()),
                 other -> checkParent(other).isEmpty()
                         && Optional.ofNullable(other.getServer().edge())
                                 .map(trust::mayServe)
-                                .orElse(true),
-                edgeSessions.get(),
-                countRecentMoves());
+                                .orElse(true));
+        ParentFailover failover =
+                new ParentFailover(prober::findReadyParent, System::nanoTime, edgeSessions.get(), countRecentMoves());
         try {
             while (true) {
                 Message received = socket.pollMessage(POLL_INTERVAL_MILLIS);

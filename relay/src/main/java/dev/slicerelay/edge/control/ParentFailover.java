@@ -2,20 +2,15 @@ package dev.slicerelay.edge.control;
 
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.protocol.Endpoint;
-import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.TlsClient;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides when an edge leaves a parent that is silent or not current. It stays until another one is ready, because that parent still carries
@@ -26,20 +21,17 @@ import org.slf4j.LoggerFactory;
  * know that its source was replaced. The reader's thread owns it.
  */
 final class ParentFailover {
-    private static final Logger LOG = LoggerFactory.getLogger(ParentFailover.class);
     private static final long MAX_SILENCE_MILLIS = 1_750;
     private static final long MAX_UNREADY_MILLIS = 1_500;
     private static final int MAX_DOUBLING_COUNT = 3;
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HISTORY_PROBE_INTERVAL = Duration.ofSeconds(10);
-    private static final int PROBE_TIMEOUT_MILLIS = 3_000;
 
     /** After an outage of the source, all parents become ready at about the same time. */
     private static final int MIN_READY_MILLIS = 3_000;
 
-    private final List<Endpoint> otherParents;
-    private final TlsClient client;
-    private final Predicate<FrameSocket> parentCheck;
+    private final Function<Message.Probe, CompletableFuture<Optional<Endpoint>>> prober;
+    private final LongSupplier nanoClock;
     private final SessionAcceptor edge;
     private final int doublingCount;
 
@@ -47,25 +39,25 @@ final class ParentFailover {
     private String cause = "";
     private @Nullable CompletableFuture<Optional<Endpoint>> probes;
     private boolean probesSeekLaterHistory;
-    private long nextProbeNanos = System.nanoTime();
-    private long nextHistoryProbeNanos = System.nanoTime() + HISTORY_PROBE_INTERVAL.toNanos();
+    private long nextProbeNanos;
+    private long nextHistoryProbeNanos;
 
-    /** {@code parentCheck} tells whether the edge may follow the other end of a connection. */
+    /** {@code prober} finds another parent that passes a probe. */
     ParentFailover(
-            List<Endpoint> otherParents,
-            TlsClient client,
-            Predicate<FrameSocket> parentCheck,
+            Function<Message.Probe, CompletableFuture<Optional<Endpoint>>> prober,
+            LongSupplier nanoClock,
             SessionAcceptor edge,
             int recentMoveCount) {
         doublingCount = Math.min(recentMoveCount, MAX_DOUBLING_COUNT);
         this.edge = edge;
-        this.otherParents = otherParents;
-        this.client = client;
-        this.parentCheck = parentCheck;
+        this.prober = prober;
+        this.nanoClock = nanoClock;
+        nextProbeNanos = nanoClock.getAsLong();
+        nextHistoryProbeNanos = nextProbeNanos + HISTORY_PROBE_INTERVAL.toNanos();
     }
 
     void onHeartbeat(boolean isReady) {
-        unreadyNanos = isReady ? OptionalLong.empty() : OptionalLong.of(unreadyNanos.orElseGet(System::nanoTime));
+        unreadyNanos = isReady ? OptionalLong.empty() : OptionalLong.of(unreadyNanos.orElseGet(nanoClock));
     }
 
     boolean isParentReady() {
@@ -82,16 +74,16 @@ final class ParentFailover {
         boolean isSilent = silenceMillis >= MAX_SILENCE_MILLIS << doublingCount;
         boolean isFailing = isSilent
                 || (unreadyNanos.isPresent()
-                        && System.nanoTime() - unreadyNanos.getAsLong()
+                        && nanoClock.getAsLong() - unreadyNanos.getAsLong()
                                 >= TimeUnit.MILLISECONDS.toNanos(MAX_UNREADY_MILLIS << doublingCount));
         if (probes != null && probes.isDone()) {
             Optional<Endpoint> target = probes.join();
             probes = null;
             cause = probesSeekLaterHistory ? "has a replaced history" : isSilent ? "is silent" : "is not current";
-            nextProbeNanos = System.nanoTime() + PROBE_INTERVAL.toNanos();
+            nextProbeNanos = nanoClock.getAsLong() + PROBE_INTERVAL.toNanos();
             return target.filter(_ -> isFailing || probesSeekLaterHistory);
-        } else if (probes == null && !otherParents.isEmpty()) {
-            long nowNanos = System.nanoTime();
+        } else if (probes == null) {
+            long nowNanos = nanoClock.getAsLong();
             if (isFailing && nowNanos - nextProbeNanos >= 0) {
                 startProbes(false);
             } else if (nowNanos - nextHistoryProbeNanos >= 0 && edge.isReady()) {
@@ -108,21 +100,6 @@ final class ParentFailover {
         Message.Probe probe = seeksLaterHistory
                 ? new Message.Probe(MIN_READY_MILLIS, edge.getAcceptedMicros() + 1)
                 : new Message.Probe(MIN_READY_MILLIS << doublingCount, edge.getAcceptedMicros());
-        probes = CompletableFuture.supplyAsync(
-                () -> otherParents.stream()
-                        .filter(parent -> isReady(parent, probe))
-                        .findFirst(),
-                Thread.ofPlatform().name("parent-probe").daemon()::start);
-    }
-
-    private boolean isReady(Endpoint parent, Message.Probe probe) {
-        try (FrameSocket socket = client.connect(parent, PROBE_TIMEOUT_MILLIS)) {
-            socket.writeMessage(probe);
-            return parentCheck.test(socket)
-                    && socket.readMessage(PROBE_TIMEOUT_MILLIS).equals(new Message.Heartbeat(true));
-        } catch (IOException e) {
-            LOG.debug("Relay {} did not answer a probe", parent, e);
-            return false;
-        }
+        probes = prober.apply(probe);
     }
 }
