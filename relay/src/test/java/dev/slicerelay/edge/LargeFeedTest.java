@@ -71,7 +71,7 @@ class LargeFeedTest extends ItemFeedFixture {
                 feed.parent.upsertRow(
                         ITEM, 0, encodeRow(id, 1 + id / 100, createValue(id % 5 == 0 ? id + round : id, 8)));
             }
-            random.ints(2 * itemCount, 0, 3 * itemCount)
+            random.ints(2L * itemCount, 0, 3 * itemCount)
                     .forEach(share -> feed.parent.upsertRow(
                             SHARE, 0, encodeRow(share, 1 + random.nextInt(officeCount), share % itemCount)));
             commitAndCheck();
