@@ -28,6 +28,7 @@ final class FeedConnection implements FeedInspector.Listener {
     private final End edgeEnd;
     private final End parentEnd;
     private FeedMessage.@Nullable Subscribe subscription;
+    private boolean hasInspectedRow;
 
     FeedConnection(Environment environment, SimulatedEdge edge, ParentFeed feed, SimulatedNode parent) {
         this.environment = environment;
@@ -73,7 +74,12 @@ final class FeedConnection implements FeedInspector.Listener {
                             : published.ledger().getSchema(),
                     this);
         } else if (message instanceof FeedMessage.Data data) {
+            hasInspectedRow = false;
             requireNonNull(edge.inspector).inspectData(data);
+            // Other faults rarely fall between a batch's rows and its commit.
+            if (hasInspectedRow && environment.shouldInjectFault(1)) {
+                dropConnection();
+            }
         }
     }
 
@@ -88,6 +94,7 @@ final class FeedConnection implements FeedInspector.Listener {
 
     @Override
     public void onRow(Table table, boolean isImage, byte[] value, boolean addsOffice) {
+        hasInspectedRow = true;
         RowId id = RowId.fromKey(table, isImage ? RowWriter.extractKey(table, value) : value);
         environment.traceEvent(id.hashCode(), () -> edge.name + " receives " + id + (isImage ? " with its image" : ""));
         environment.recordCoverageIf(!isImage && addsOffice, CoveragePoint.EDGE_GAINED_ROW_BY_KEY);

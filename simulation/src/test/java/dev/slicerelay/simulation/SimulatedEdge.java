@@ -109,7 +109,9 @@ final class SimulatedEdge extends SimulatedNode {
             if (published != null && (hasCommitted || endsEarlyWrites)) {
                 environment.recordCoverageIf(
                         endsEarlyWrites,
-                        hasCommitted ? CoveragePoint.EDGE_COMMITTED_EARLY_WRITES : CoveragePoint.EDGE_UNDID_EARLY_WRITES);
+                        hasCommitted
+                                ? CoveragePoint.EDGE_COMMITTED_EARLY_WRITES
+                                : CoveragePoint.EDGE_UNDID_EARLY_WRITES);
                 checkStore(published.store());
                 checkedPosition = published.ledger().getHead();
             }

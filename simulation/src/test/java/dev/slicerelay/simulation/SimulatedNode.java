@@ -102,7 +102,11 @@ abstract sealed class SimulatedNode permits SimulatedRelay, SimulatedEdge {
 
     /** It draws no random number until an edge connects. */
     EdgeHub createEdgeHub(SimulatedProcess process, StoreReplica<?> replica) {
-        return new EdgeHub(replica, environment.queue::getNanos, environment.random, process.createReaderPool(100, this::isWriteLocked));
+        return new EdgeHub(
+                replica,
+                environment.queue::getNanos,
+                environment.random,
+                process.createReaderPool(100, this::isWriteLocked));
     }
 
     private record Observer(Executor sourceWriter) implements SessionObserver {

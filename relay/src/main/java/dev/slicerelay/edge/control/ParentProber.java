@@ -34,7 +34,8 @@ record ParentProber(List<Endpoint> parents, TlsClient client, Predicate<FrameSoc
     private boolean isReady(Endpoint parent, Message.Probe probe) {
         try (FrameSocket socket = client.connect(parent, TIMEOUT_MILLIS)) {
             socket.writeMessage(probe);
-            return parentCheck.test(socket) && socket.readMessage(TIMEOUT_MILLIS).equals(new Message.Heartbeat(true));
+            return parentCheck.test(socket)
+                    && socket.readMessage(TIMEOUT_MILLIS).equals(new Message.Heartbeat(true));
         } catch (IOException e) {
             LOG.debug("Relay {} did not answer a probe", parent, e);
             return false;
