@@ -179,7 +179,7 @@ final class SqliteTriggerGuard {
         String oldRow = formatRow("old", key);
         String actionChecks = SqlText.joinEach(actionKeys, "", SqliteTriggerGuard::formatActionCheck);
 
-        createTrigger(bound, "BEFORE DELETE", "'-' || " + oldRow, "1", actionChecks + IGNORE_ROW);
+        createTrigger(bound, "BEFORE DELETE", "'DELETE ' || " + oldRow, "1", actionChecks + IGNORE_ROW);
         createTrigger(
                 bound,
                 "BEFORE UPDATE",

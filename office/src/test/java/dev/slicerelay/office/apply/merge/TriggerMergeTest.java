@@ -203,6 +203,16 @@ class TriggerMergeTest {
     }
 
     @Test
+    void triggerCannotDeleteTheRowWithTheNegatedKey() throws SQLException {
+        office.deliverChanges("+product|-2|c|awl|1");
+        office.executeSql("CREATE TRIGGER clear AFTER UPDATE ON product BEGIN DELETE FROM product; END");
+
+        office.deliverChanges("~product|-2|c|file|1");
+
+        assertThat(office.queryRows("SELECT id FROM product ORDER BY id")).containsExactly("-2", "1", "2");
+    }
+
+    @Test
     void childThatATriggerAddsRetainsItsParent() throws SQLException {
         office.executeSql(
                 "CREATE TABLE withdrawn (product_id INTEGER REFERENCES product)",
