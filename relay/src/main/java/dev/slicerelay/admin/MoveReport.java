@@ -13,7 +13,7 @@ record MoveReport(Position position, long relayMillis, List<Move.TableRows> tabl
     /** Returns the sum of the changed rows of {@link #offices}. */
     long countRows() {
         return offices.stream()
-                .mapToLong(office -> (long) office.gainedRows() + office.lostRows() + office.updatedRows())
+                .mapToLong(office -> office.gainedRows() + office.lostRows() + office.updatedRows())
                 .sum();
     }
 }

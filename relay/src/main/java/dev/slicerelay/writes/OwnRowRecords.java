@@ -12,6 +12,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -84,7 +85,7 @@ final class OwnRowRecords {
     private static String joinColumns(
             List<WritableColumn> columns, String separator, Function<WritableColumn, String> template) {
         return columns.stream()
-                .map(column -> template.apply(column).formatted(quoteIdentifier(column.name())))
+                .map(column -> String.format(Locale.ROOT, template.apply(column), quoteIdentifier(column.name())))
                 .collect(Collectors.joining(separator));
     }
 }
