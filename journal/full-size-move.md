@@ -156,3 +156,30 @@ pages than one writer would thus gain a third, so reading several batches in one
 
 The closure, the relay's warm-up, the uplink window, the merge's I/O, the prefetch of live deliveries and the capture triggers have changed. Which stage is now the longest, is the worst
 office's lag at peak load below a second, and does every move behind 1 Gbit/s now take about 20 s?
+
+Commit 9833955f ran `full-fleet --seed 2701`. Ten offices were exact, and no node logged a warning. **The median move took 8.2 s, against 7.1 s before** on other machines. The limit is still about 2.5 s.
+
+| Seconds until half, 90% and all of the offices had | The first message | The last chunk | Committed | The second last machine | Other offices' p99 lag |
+|---|---|---|---|---|---|
+| Move 1 | 1.0, 1.1, 1.2 | 2.5, 3.4, 4.0 | 4.0, 5.2, **9.0** | 6.4 | 1.1 |
+| Move 2 | 0.9, 1.1, 1.2 | 2.3, 3.0, 3.3 | 3.5, 4.4, **8.4** | 5.2 | 0.9 |
+| Move 3 | 0.8, 0.9, 0.9 | 2.1, 2.5, 2.8 | 3.4, 4.5, **7.5** | 6.0 | 0.9 |
+| Move 4 | 0.8, 1.0, 1.0 | 2.0, 3.1, 3.5 | 3.5, 4.6, **9.9** | 5.7 | 0.8 |
+| Move 5 | 0.7, 0.9, 1.0 | 1.9, 2.7, 3.1 | 3.2, 4.3, **8.1** | 6.0 | 0.9 |
+| Move 6 | 0.8, 0.9, 1.0 | 2.0, 2.7, 3.1 | 3.4, 4.3, **5.3** | 5.2 | 0.9 |
+
+Half, 90% and all of the machines had committed after 3.4–4.2, 4.4–5.4 and 5.3–9.9 s.
+
+| Until 90% had committed | User | Kernel | Disk wait | Idle | Taken by the host | Traffic of one machine |
+|---|---|---|---|---|---|---|
+| Office machines | 25–28% | 17–19% | 4–5% | 45–48% | 2–4% | 0.7 GB read, 0.9–1.0 GB written, 37 MB received |
+| The first relay | 33–45% | 10–14% | 0% | 33–54% | 1–20% | 0.5–0.6 GB sent |
+| The source | 28–31% | 30–33% | 3–4% | 20–28% | 9–17% | 0.5–0.8 GB written |
+
+- **One slow machine was last in five moves.** Its host took 26–38% of its CPU, and it was over 85% busy or descheduled with only 1 to 6 moving offices. An office's work cannot move elsewhere.
+- Machines with 11 or 12 moving offices, which were the tail before, now ended 2.0–2.3 s after their last chunk, against 3.9–4.7. The 90% mark fell from 4.8–6.8 s to 4.3–5.2 s.
+- **The transfer is now as long as the merge.** The last chunk comes 1.8–2.8 s after the first messages, and plain TCP needs 2.0 s for these bytes. For 5 s, a move must send fewer bytes, or merge while they arrive.
+- The warm-up brought the first move's first message from 1.9 to 1.0 s. Later moves gained about 0.1 s, so the closure still sets the other offices' p99. The worst of them had a p99 of 1.1–1.9 s.
+- **Lag at peak load** had a p99 of 237 ms, and the worst office's was 1.1 s, against 2.0–5.6 s before the prefetch of mid-sized deliveries.
+- No local write of 212,688 failed, and the longest waited 1.3 s.
+- **The first load** took 403 s, against 327 s. Of the offices, 1,236 were current after about 290 s; why the rest took longer was not examined. The relays' warm-up ran during its start.

@@ -3,6 +3,7 @@ package dev.slicerelay.system.replication;
 import dev.slicerelay.system.ClusterFixture;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.OfficeProcess;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -33,7 +34,7 @@ class BulkTransactionTest {
         OfficeProcess returning = fixture.getCluster().startOffice("2", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
 
-        fixture.commitSql(INSERT_SALES.formatted(0, 1, 60_000));
+        fixture.commitSql(String.format(Locale.ROOT, INSERT_SALES, 0, 1, 60_000));
         fixture.awaitExactSlices();
         returning.stop();
 
@@ -42,7 +43,8 @@ class BulkTransactionTest {
                 UPDATE sale SET branch_id = 3 - branch_id WHERE id % 60 = 0;
                 UPDATE sale SET id = -id WHERE id BETWEEN 1000 AND 2000;
                 DELETE FROM sale WHERE id BETWEEN 20001 AND 40000;
-                """ + INSERT_SALES.formatted(1, 20_001, 30_000) + INSERT_SALES.formatted(1, 60_001, 70_000));
+                """ + String.format(Locale.ROOT, INSERT_SALES, 1, 20_001, 30_000)
+                + String.format(Locale.ROOT, INSERT_SALES, 1, 60_001, 70_000));
         fixture.awaitExactSlices();
 
         current.stop();
