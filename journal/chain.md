@@ -68,3 +68,32 @@ An office that waits for its turn reads no answers to its writes, so it sent the
 ## The third run
 
 Does the run end with exact offices, and what did those changes gain? How long do offices need after an edge dies, and after all edges restart?
+
+Commit 9833955f ran `chain --moves 2 --seconds 24`. **The moves took 154 and 126 s.** Fifteen offices were exact. Merging alone needs about 16 s on these machines, and the target is 12.
+
+The run needed two interventions. Office writes had collapsed, so after the last scenario the rules were changed to forbid inserts, which let their backlog end as rejections. And the harness needed too long for
+its lag figures, so those of the moves use one transaction in twenty. Because few office writes were applied, the changes of this run were little more than head office's 6,000 a second.
+
+| Seconds from the commit until half, 90% and all had | The first message | The last chunk | Committed | The same for the machines | Other offices' p99 lag |
+|---|---|---|---|---|---|
+| Move 1 | 12.0, 14.4, 18.6 | 27, 49, 77 | 47, 84, **154** | 82, 116, 154 | 10.1 |
+| Move 2 | 12.7, 14.2, 16.1 | 24, 42, 89 | 42, 71, **126** | 68, 106, 126 | 10.8 |
+
+| Until 90% had committed | User | Kernel | Disk wait | Idle | Taken by the host | Traffic of one machine |
+|---|---|---|---|---|---|---|
+| Office machines | 42–43% | 33–35% | 0–1% | 16–20% | 5–6% | 1.0–1.2 GB read, 7.1–7.3 GB written, 1.0–1.1 GB received |
+| Edges | 28–31% | 21–22% | 0% | 41–45% | 5% | 1.5–1.8 GB written, 64–74 MB received, 2.6–2.7 GB sent |
+| The first relay | 17–22% | 7% | 0% | 56–58% | 13–20% | 91–140 MB sent |
+| The source | 39–45% | 41–44% | 1–2% | 9–12% | 0–6% | 3.6–3.8 GB read |
+
+- **Twelve seconds pass before the first message**, in the relay's closure, the feed and the edge, and every other office waits as long. Their shares were not measured.
+- **The last machines** had 68 to 78 moving offices and no idle time, and spent 29–45% in the kernel. The fastest machines needed 26 and 33 s. That spread is unexplained.
+  Of 1.9 million local writes, 954 failed, nearly all in the two moves.
+- Lag at peak load had a median of 172 ms and a p99 of 699 ms. The worst office's p99 was 4.2 s.
+- Every office was current 7.8 s after one edge was killed, and 25 s after all 20 were killed and started.
+- The first load took 319 s from the relays' readiness, with the edges' copies.
+
+**Office writes collapsed at the start of the load, and did not recover.** The source decided about 10 a second in place of 600. The writes' backends read 450 MB/s of `order_line` and probed `sales_order` 85,000 times a
+second. That matches the SQL check of a reference to a product, which runs when the relay has no quick proof. It looks for any of the product's order lines in the office's slice, and a popular product has very many. A
+backlog makes positions older and quick proofs rarer, so the state would sustain itself. No statement was traced, and the trigger is unknown: the second run had the same code for writes, and showed no such backlog.
+The likely fix is to search the ledger for a proof before that check.
