@@ -183,3 +183,5 @@ Half, 90% and all of the machines had committed after 3.4–4.2, 4.4–5.4 and 5
 - **Lag at peak load** had a p99 of 237 ms, and the worst office's was 1.1 s, against 2.0–5.6 s before the prefetch of mid-sized deliveries.
 - No local write of 212,688 failed, and the longest waited 1.3 s.
 - **The first load** took about 340 s from the start of the office machines' processes, against 327 s.
+
+Behind 1 Gbit/s, that commit needed 31.2 s. Without its [change of the uplink window](uplink-pacing.md) it needed 21.9 s (19.3–37.0), so that change is reverted.

@@ -88,7 +88,7 @@ In one of six moves behind 1 Gbit/s, the last tenth of the offices needed 18 s m
 had sent 628 and 721. It then sent at about 11 MB/s, which is one or two transfers. Nothing traced that run, so the cause is inferred.
 
 A pause delays the pings and lowers the measured rate in the same round, which defeats the rule that compares the two. Each such round shrank the window, and also restarted the seven round trips
-that growth needs. A trace of a relay that signals stopped for 27% of the time showed its window between 2 and 7. A decrease now takes the largest size that any of eight measurements gives.
+that growth needs. A trace of a relay that signals stopped for 27% of the time showed its window between 2 and 7. So a decrease was made to take the largest size that any of eight measurements gives.
 
 | Model, with 40% of one relay's rounds disturbed | Before | 6 measurements | 8 |
 |---|---|---|---|
@@ -96,4 +96,14 @@ that growth needs. A trace of a relay that signals stopped for 27% of the time s
 | Use of the uplink when it is alone | 92% | above 95% | above 95% |
 
 On the rig, with that relay, 400 Mbit/s and bytes for 10.2 s, the difference is within the noise: 14.0 and 11.4 s, and 13.4 and 11.4 s, against 13.3 and 11.8 s before. The rig did not reproduce the long tail.
-A real queue is now answered after 0.4 s instead of 0.05.
+A real queue was then answered after 0.4 s instead of 0.05.
+
+**The fleet rejected it** ([patch](patches/uplink-window-samples.patch)). Both builds ran once on the same machines of `full-fleet`, behind 1 Gbit/s and 40 ms, and differed only in that class. Six offices were exact in each.
+
+| | Eight measurements | One |
+|---|---|---|
+| Six moves, s | 26.6, 42.1, 36.6, 32.4, 28.4, 30.0 | 20.8, 22.5, 25.6, 19.3, 37.0, 21.3 |
+| Other offices' p99 lag, s | 2.2–3.9 | 1.7–2.2 |
+| Warnings; the first ones of the left column were timeouts of new connections | 214 | 59 |
+
+The long tail of one move in six is still there, and its cause is open. The other offices' p99 was 0.7–1.5 s with commit f257eab8 on other machines, which logged no warning.

@@ -1,8 +1,6 @@
 package dev.slicerelay.delivery;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /**
  * Chooses how many bulk transfers of a relay send at once, so that the queue of the uplink is short but not empty. Not thread-safe.
@@ -10,9 +8,6 @@ import java.util.Deque;
  * <p>Each transfer has at most one socket buffer in flight, so the round trip is proportional to their number while the uplink is
  * full. One measurement therefore gives the right number, and the uplink's capacity need not be known. Adding one transfer to that
  * number makes the relays behind one uplink converge to equal shares (journal/uplink-pacing.md).
- *
- * <p>A pause of the relay delays its pings and lowers its rate, as a queue does. So the window shrinks only to the largest
- * size that any of the recent measurements gives.
  */
 final class UplinkWindow {
     static final int INITIAL_TRANSFER_COUNT = 12;
@@ -34,18 +29,12 @@ final class UplinkWindow {
     /** The rate of new transfers is unknown for this long, so one pause of the relay would shrink the window. */
     private static final long START_NANOS = Duration.ofMillis(300).toNanos();
 
-    /** The number of measurements that a decrease needs. */
-    private static final int SAMPLE_COUNT = 8;
-
     private final int inFlightBytes;
-    private final Deque<Sample> samples = new ArrayDeque<>();
     private double transferCount = INITIAL_TRANSFER_COUNT;
     private long nextDecreaseNanos;
 
     /** Since when the window has had its present size and been full. */
     private long fullSinceNanos;
-
-    private record Sample(long roundTripNanos, int sendingCount, double bytesPerSecond) {}
 
     /** {@code inFlightBytes} is the most that one transfer has in flight. */
     UplinkWindow(int inFlightBytes, long nowNanos) {
@@ -60,7 +49,6 @@ final class UplinkWindow {
 
     /** Forgets a size that an earlier set of transfers, such as one on slow links, has needed. */
     void restart(long nowNanos) {
-        samples.clear();
         fullSinceNanos = nowNanos;
         nextDecreaseNanos = nowNanos + START_NANOS;
         transferCount = Math.min(transferCount, INITIAL_TRANSFER_COUNT);
@@ -73,43 +61,23 @@ final class UplinkWindow {
      * @param bytesPerSecond the rate at which the network has recently taken their bytes
      */
     void adaptSize(UplinkDelay.Estimate estimate, int sendingCount, double bytesPerSecond, long nowNanos) {
-        Sample latest = new Sample(estimate.getRoundTripNanos(), sendingCount, bytesPerSecond);
-        samples.addLast(latest);
-        if (samples.size() > SAMPLE_COUNT) {
-            samples.removeFirst();
-        }
+        double baseSeconds = estimate.baseNanos() / 1e9;
+        double targetSeconds = baseSeconds + Math.min(MIN_TARGET_DELAY_SECONDS + baseSeconds, MAX_DELAY_SECONDS);
+        double factor = Math.min(MAX_GROWTH_FACTOR, targetSeconds * 1e9 / Math.max(1, estimate.getRoundTripNanos()));
+        // A delay with another cause than the transfers, such as busy processors, does not lower their rate.
+        double minCount = bytesPerSecond * (baseSeconds + MAX_DELAY_SECONDS) / inFlightBytes;
+        double nextCount =
+                Math.max(1 + factor * sendingCount, Math.min(Math.max(transferCount, SAFE_TRANSFER_COUNT), minCount));
         fullSinceNanos = sendingCount < getTransferCount() ? nowNanos : fullSinceNanos;
         nextDecreaseNanos = 2 * sendingCount < transferCount ? nowNanos + START_NANOS : nextDecreaseNanos;
-        double baseSeconds = estimate.baseNanos() / 1e9;
-        double nextCount = computeCount(latest, baseSeconds);
-        if (nextCount > transferCount) {
-            if (nowNanos - fullSinceNanos > SLOW_START_ROUND_TRIP_COUNT * estimate.baseNanos()) {
-                transferCount = nextCount;
-                fullSinceNanos = nowNanos;
-            }
-        } else if (computeFactor(latest, baseSeconds) < 1 && nowNanos - nextDecreaseNanos >= 0) {
-            nextCount = samples.stream()
-                    .mapToDouble(sample -> computeCount(sample, baseSeconds))
-                    .max()
-                    .orElseThrow();
-            if (nextCount < transferCount) {
-                transferCount = nextCount;
-                nextDecreaseNanos = nowNanos + 2 * latest.roundTripNanos();
-                fullSinceNanos = nowNanos;
-            }
+        boolean isDue = nextCount < transferCount
+                ? factor < 1 && nowNanos - nextDecreaseNanos >= 0
+                : nextCount > transferCount
+                        && nowNanos - fullSinceNanos > SLOW_START_ROUND_TRIP_COUNT * estimate.baseNanos();
+        if (isDue) {
+            transferCount = nextCount;
+            nextDecreaseNanos = factor < 1 ? nowNanos + 2 * estimate.getRoundTripNanos() : nextDecreaseNanos;
+            fullSinceNanos = nowNanos;
         }
-    }
-
-    private static double computeFactor(Sample sample, double baseSeconds) {
-        double targetSeconds = baseSeconds + Math.min(MIN_TARGET_DELAY_SECONDS + baseSeconds, MAX_DELAY_SECONDS);
-        return Math.min(MAX_GROWTH_FACTOR, targetSeconds * 1e9 / Math.max(1, sample.roundTripNanos()));
-    }
-
-    private double computeCount(Sample sample, double baseSeconds) {
-        // A delay with another cause than the transfers, such as busy processors, does not lower their rate.
-        double minCount = sample.bytesPerSecond() * (baseSeconds + MAX_DELAY_SECONDS) / inFlightBytes;
-        return Math.max(
-                1 + computeFactor(sample, baseSeconds) * sample.sendingCount(),
-                Math.min(Math.max(transferCount, SAFE_TRANSFER_COUNT), minCount));
     }
 }

@@ -3,8 +3,6 @@ package dev.slicerelay.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,11 +19,6 @@ class UplinkWindowTest {
     private double foreignDelaySeconds;
     private double previousDelaySeconds;
     private long nowNanos;
-
-    /** The share of the rounds in which the first relay's host has paused it, so that its pings are late and it has sent little. */
-    private double pausedShare;
-
-    private final RandomGenerator random = new SplittableRandom(1);
 
     private record Outcome(double utilization, double maxDelaySeconds) {}
 
@@ -72,28 +65,6 @@ class UplinkWindowTest {
     }
 
     @Test
-    void fillsTheUplinkWhileItsHostPausesTheRelay() {
-        pausedShare = 0.4;
-        assertThat(runRounds(createWindows(1), 125e6, 400).utilization()).isGreaterThan(0.95);
-    }
-
-    @Test
-    void keepsItsShareBesideRelaysThatAreNotPaused() {
-        pausedShare = 0.4;
-        List<UplinkWindow> windows = createWindows(3);
-        double share = 0;
-        for (int round = 0; round < 400; round++) {
-            runRounds(windows, 125e6, 1);
-            share += (double) countTransfers(windows.getFirst())
-                    / windows.stream()
-                            .mapToInt(UplinkWindowTest::countTransfers)
-                            .sum()
-                    / 400;
-        }
-        assertThat(share).isGreaterThan(0.25);
-    }
-
-    @Test
     void keepsItsSizeThroughAPauseAtTheStartOfAMove() {
         UplinkWindow window = new UplinkWindow(IN_FLIGHT_BYTES, 0);
         window.restart(0);
@@ -135,15 +106,7 @@ class UplinkWindowTest {
                     (long) (baseSeconds * 1e9), (long) ((previousDelaySeconds + foreignDelaySeconds) * 1e9));
             for (UplinkWindow window : windows) {
                 int count = countTransfers(window);
-                if (window.equals(windows.getFirst()) && random.nextDouble() < pausedShare) {
-                    window.adaptSize(
-                            new UplinkDelay.Estimate(estimate.baseNanos(), estimate.delayNanos() + 3 * ROUND_NANOS),
-                            count,
-                            rate * count / totalCount / 4,
-                            nowNanos);
-                } else {
-                    window.adaptSize(estimate, count, rate * count / totalCount, nowNanos);
-                }
+                window.adaptSize(estimate, count, rate * count / totalCount, nowNanos);
             }
             previousDelaySeconds =
                     offeredRate > capacity ? (double) totalCount * IN_FLIGHT_BYTES / capacity - baseSeconds : 0;
