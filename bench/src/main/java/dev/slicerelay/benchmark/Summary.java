@@ -32,6 +32,8 @@ final class Summary {
     private void addScenario(String name, JsonNode figures) {
         if (figures.has("moves")) {
             figures.get("moves").forEach(move -> addMove(name, move));
+        } else if (figures.has("steps")) {
+            figures.get("steps").forEach(step -> addScenario(name + " x" + step.get("rateFactor"), step));
         } else if (figures.has("changes")) {
             figures.get("changes").forEachEntry((change, effects) -> {
                 addLine(

@@ -1,7 +1,9 @@
 package dev.slicerelay.finvale;
 
 import dev.slicerelay.testkit.Database;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** One reassignment: {@code list} enters the {@code gainers} and leaves the {@code losers}. */
 public record Move(PriceList list, List<Integer> gainers, List<Integer> losers) {
@@ -15,7 +17,11 @@ public record Move(PriceList list, List<Integer> gainers, List<Integer> losers) 
                 > 0;
     }
 
-    public boolean involvesOffice(int office) {
-        return gainers.contains(office) || losers.contains(office);
+    /** Returns a test of whether an office gains or loses the list, which takes constant time. */
+    public IntPredicate createOfficeFilter() {
+        BitSet offices = new BitSet();
+        gainers.forEach(offices::set);
+        losers.forEach(offices::set);
+        return offices::get;
     }
 }

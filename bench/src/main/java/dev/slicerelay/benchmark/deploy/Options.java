@@ -100,6 +100,13 @@ public final class Options {
             description = "Random office databases to compare with SQL.")
     private @Nullable Integer verifiedOfficeCount;
 
+    @Option(
+            names = "--verify-office",
+            split = ",",
+            paramLabel = "ID",
+            description = "Offices to compare with SQL besides the random ones.")
+    private List<Integer> namedVerifiedOffices = List.of();
+
     @Option(names = "--no-floor", hidden = true, description = "Has no effect.")
     @SuppressWarnings("UnusedVariable")
     private boolean skipsFloor;
@@ -243,6 +250,10 @@ public final class Options {
 
     public int getVerifiedOfficeCount() {
         return requireNonNullElse(verifiedOfficeCount, profile.getVerifiedOfficeCount());
+    }
+
+    public List<Integer> getNamedVerifiedOffices() {
+        return namedVerifiedOffices;
     }
 
     public Pattern getSchemaChanges() {

@@ -3,6 +3,7 @@ package dev.slicerelay.benchmark.measure;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -17,6 +18,17 @@ public final class LagStatistics {
     private final Map<Integer, Histogram> byOffice = new HashMap<>();
     private final Map<Long, Histogram> byBucket = new TreeMap<>();
     private long undeliveredCount;
+
+    /** Records the transactions that committed at {@code commitMicros} and that {@code delivery}, if any, brought to {@code office}. */
+    void recordDelivery(int office, long[] commitMicros, Optional<DeliveryLog.Entry> delivery) {
+        for (long micros : commitMicros) {
+            if (delivery.isPresent()) {
+                recordLag(office, micros, delivery.orElseThrow().commitMicros() - micros);
+            } else {
+                recordUndelivered(office, micros);
+            }
+        }
+    }
 
     void recordLag(int office, long commitMicros, long lagMicros) {
         long value = Math.max(0, lagMicros);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.measure.UsageMonitor.Sample;
 import dev.slicerelay.finvale.Transaction.Commit;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Joins the committed transactions of a run with the reports of its machines. */
 public final class Observations {
@@ -110,20 +112,29 @@ public final class Observations {
     /** Measures the lag of the transactions that committed in {@code interval}. */
     public LagStatistics measureLag(Interval interval, IntPredicate officeFilter) {
         LagStatistics statistics = new LagStatistics();
-        for (Commit commit : recording.findCommits(interval)) {
-            long horizon = recording.findHorizon(commit).number();
-            long commitMicros = recording.findCommitMicros(commit);
-            for (int office : recording.findAffectedOffices(commit, horizon)) {
-                if (runningOffices.contains(office) && officeFilter.test(office)) {
-                    getDeliveryLog(office)
-                            .findDelivery(horizon)
-                            .ifPresentOrElse(
-                                    delivery -> statistics.recordLag(
-                                            office, commitMicros, delivery.commitMicros() - commitMicros),
-                                    () -> statistics.recordUndelivered(office, commitMicros));
+        List<Integer> measuredOffices =
+                runningOffices.stream().filter(officeFilter::test).toList();
+        Map<Long, List<Commit>> commitsByHorizon = recording.findCommits(interval).stream()
+                .collect(Collectors.groupingBy(
+                        commit -> recording.findHorizon(commit).number()));
+        // A large fleet has 10^9 pairs of transaction and office, so each delivery is found once for a whole horizon.
+        commitsByHorizon.forEach((horizon, commits) -> {
+            long[] commitMicros =
+                    commits.stream().mapToLong(recording::findCommitMicros).toArray();
+            BitSet[] affected = commits.stream()
+                    .map(commit -> recording.findAffectedOffices(commit, horizon))
+                    .toArray(BitSet[]::new);
+            for (int office : measuredOffices) {
+                long[] samples = IntStream.range(0, affected.length)
+                        .filter(index -> affected[index].get(office))
+                        .mapToLong(index -> commitMicros[index])
+                        .toArray();
+                if (samples.length > 0) {
+                    statistics.recordDelivery(
+                            office, samples, getDeliveryLog(office).findDelivery(horizon));
                 }
             }
-        }
+        });
         return statistics;
     }
 
@@ -133,7 +144,8 @@ public final class Observations {
         for (Commit commit : recording.findCommits(interval)) {
             long horizon = recording.findHorizon(commit).number();
             long commitMicros = recording.findCommitMicros(commit);
-            for (int office : recording.findAffectedOffices(commit, horizon)) {
+            for (int office :
+                    recording.findAffectedOffices(commit, horizon).stream().toArray()) {
                 if (runningOffices.contains(office)) {
                     maxMicros =
                             Math.max(maxMicros, getDeliveryLog(office).computeRelayDelayMicros(horizon, commitMicros));

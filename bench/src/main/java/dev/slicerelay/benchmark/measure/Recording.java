@@ -4,10 +4,9 @@ import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Move;
 import dev.slicerelay.finvale.PriceList;
 import dev.slicerelay.finvale.Transaction.Commit;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
@@ -49,11 +48,12 @@ public final class Recording {
         return Math.min(commit.commitMicros(), findHorizon(commit).createdMicros());
     }
 
-    Set<Integer> findAffectedOffices(Commit commit, long horizon) {
-        Set<Integer> offices = new HashSet<>(commit.offices());
+    BitSet findAffectedOffices(Commit commit, long horizon) {
+        BitSet offices = new BitSet();
+        commit.offices().forEach(offices::set);
         dataset.getLists().stream()
                 .filter(commit.touchedLists())
-                .forEach(list -> offices.addAll(findHolders(list, horizon)));
+                .forEach(list -> findHolders(list, horizon).forEach(offices::set));
         return offices;
     }
 

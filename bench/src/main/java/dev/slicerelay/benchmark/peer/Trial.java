@@ -152,7 +152,7 @@ final class Trial {
         figures.set(
                 "uninvolvedLag",
                 observations
-                        .measureLag(interval, office -> !move.involvesOffice(office))
+                        .measureLag(interval, move.createOfficeFilter().negate())
                         .toJson());
         figures.set("usage", observations.describeUsage(interval));
         LOG.info("Move: {}", figures);

@@ -24,7 +24,7 @@ final class BulkScenarios {
     static Scenario.Evaluation runUndoneMove(Workload workload) throws Exception {
         Move move = workload.getDataset().getMoves().getFirst();
         int uninvolvedOffice = workload.getOptions().getRunningOffices().stream()
-                .filter(office -> !move.involvesOffice(office))
+                .filter(move.createOfficeFilter().negate()::test)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
                         "undone-move requires more --offices than --gainers and --losers"));

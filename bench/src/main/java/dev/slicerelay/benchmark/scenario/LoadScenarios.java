@@ -22,6 +22,8 @@ final class LoadScenarios {
     /** With the default of 30 seconds, the transaction stays open for 10 minutes. */
     private static final int LONG_TRANSACTION_INTERVAL_COUNT = 20;
 
+    private static final int LONG_PEAK_INTERVAL_COUNT = 6;
+    private static final List<Integer> OVERLOAD_FACTORS = List.of(2, 4, 1);
     private static final int HOT_PRODUCT_UPDATE_COUNT = 10;
     private static final Duration SOURCE_ROUND_TRIP = Duration.ofMillis(80);
 
@@ -29,6 +31,31 @@ final class LoadScenarios {
 
     static Scenario.Evaluation runPeak(Workload workload) throws Exception {
         return runLoad(workload, Workload.MAXIMUM_TRANSACTION_ROW_COUNT, "peak");
+    }
+
+    /** Leaves time for faults that are injected from outside. */
+    static Scenario.Evaluation runLongPeak(Workload workload) throws Exception {
+        try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
+            return measureLoad(workload, workload.sleepForFraction(LONG_PEAK_INTERVAL_COUNT), "long-peak");
+        }
+    }
+
+    /** Offers multiples of the peak rate, and then the peak rate again. */
+    static Scenario.Evaluation runOverload(Workload workload) throws Exception {
+        List<Scenario.Evaluation> steps = new ArrayList<>();
+        for (int factor : OVERLOAD_FACTORS) {
+            try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT, factor)) {
+                Interval interval = workload.sleepForFraction(1 / 2.0);
+                steps.add(observations -> describeLoad(observations, interval).put("rateFactor", factor));
+            }
+        }
+        return observations -> {
+            ObjectNode figures = Figures.createObject();
+            for (Scenario.Evaluation step : steps) {
+                figures.withArrayProperty("steps").add(step.computeFigures(observations));
+            }
+            return figures;
+        };
     }
 
     static Scenario.Evaluation runSingleRowTransactions(Workload workload) throws Exception {
@@ -64,13 +91,16 @@ final class LoadScenarios {
     private static Scenario.Evaluation runLoad(Workload workload, int maximumRowCount, String plotName)
             throws Exception {
         try (PeakLoad _ = workload.startLoad(maximumRowCount)) {
-            Interval interval = workload.sleepForFraction(1);
-            return observations -> {
-                new LagPlot("Lag at peak load", "seconds", createSeries(observations, interval, interval.startMicros()))
-                        .writeFiles(workload.getOptions().getOutputDirectory(), plotName);
-                return describeLoad(observations, interval);
-            };
+            return measureLoad(workload, workload.sleepForFraction(1), plotName);
         }
+    }
+
+    private static Scenario.Evaluation measureLoad(Workload workload, Interval interval, String plotName) {
+        return observations -> {
+            new LagPlot("Lag at peak load", "seconds", createSeries(observations, interval, interval.startMicros()))
+                    .writeFiles(workload.getOptions().getOutputDirectory(), plotName);
+            return describeLoad(observations, interval).put("startMicros", interval.startMicros());
+        };
     }
 
     static Scenario.Evaluation runLongTransaction(Workload workload) throws Exception {

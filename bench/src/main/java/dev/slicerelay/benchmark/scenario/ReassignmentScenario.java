@@ -16,9 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The main number: the time from a move's commit until the last involved office has durably applied it, at peak load. */
 final class ReassignmentScenario {
+    private static final Logger LOG = LoggerFactory.getLogger(ReassignmentScenario.class);
+
     private ReassignmentScenario() {}
 
     static Scenario.Evaluation runMoves(Workload workload) throws Exception {
@@ -55,6 +59,10 @@ final class ReassignmentScenario {
                                 NodeControl.Action.EVICT_DATABASE,
                                 workload.getOptions().getProcessOffices());
             }
+            LOG.info(
+                    "Moving list {} in {} s",
+                    move.list().id(),
+                    workload.getOptions().getSeconds() / 6);
             long startMicros = workload.sleepForFraction(1 / 6.0).startMicros();
             long transactionStartMicros = Transaction.readClockMicros();
             Commit commit = workload.commitMove(move);
@@ -68,10 +76,10 @@ final class ReassignmentScenario {
                 figures.put("transactionSeconds", Figures.toSeconds(commitMicros - transactionStartMicros));
                 List<LagPlot.Series> series = List.of(
                         observations
-                                .measureLag(plotted, move::involvesOffice)
+                                .measureLag(plotted, move.createOfficeFilter())
                                 .createSeries("p99, gaining and losing offices", 99, commitMicros),
                         observations
-                                .measureLag(plotted, office -> !move.involvesOffice(office))
+                                .measureLag(plotted, move.createOfficeFilter().negate())
                                 .createSeries("p99, uninvolved offices", 99, commitMicros));
                 new LagPlot("Lag through a reassignment", "seconds after the reassignment's commit", series)
                         .writeFiles(workload.getOptions().getOutputDirectory(), plotName);
@@ -94,7 +102,7 @@ final class ReassignmentScenario {
         figures.set(
                 "uninvolvedLag",
                 observations
-                        .measureLag(interval, office -> !move.involvesOffice(office))
+                        .measureLag(interval, move.createOfficeFilter().negate())
                         .toJson());
         figures.set("traffic", observations.describeTraffic(interval));
         figures.set("usage", observations.describeUsage(interval));

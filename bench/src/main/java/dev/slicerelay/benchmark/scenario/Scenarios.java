@@ -20,6 +20,8 @@ public final class Scenarios implements Iterable<String> {
             Map.entry("bulk-update", BulkScenarios::runBulkUpdate),
             Map.entry("source-latency", LoadScenarios::runWithSourceLatency),
             Map.entry("peak", LoadScenarios::runPeak),
+            Map.entry("long-peak", LoadScenarios::runLongPeak),
+            Map.entry("overload", LoadScenarios::runOverload),
             Map.entry("office-writes", LoadScenarios::runOfficeWrites),
             Map.entry("single-row", LoadScenarios::runSingleRowTransactions),
             Map.entry("long-transaction", LoadScenarios::runLongTransaction),

@@ -95,6 +95,7 @@ public final class Workload implements AutoCloseable {
         verifyRandomOffices(
                 offices.subList(processCount, offices.size()),
                 Math.max(5, options.getVerifiedOfficeCount() - processCount));
+        verifyRandomOffices(options.getNamedVerifiedOffices(), Integer.MAX_VALUE);
         findAppliedMove().ifPresent(move -> {
             verifyRandomOffices(move.gainers(), 3);
             verifyRandomOffices(move.losers(), 3);
@@ -143,8 +144,17 @@ public final class Workload implements AutoCloseable {
 
     /** Starts the open-loop load, and returns after the warm-up. */
     PeakLoad startLoad(int maximumRowCount) throws InterruptedException {
-        PeakLoad load =
-                new PeakLoad(getSource(), mix, options.createLoadSettings(maximumRowCount), recording::addCommit);
+        return startLoad(maximumRowCount, 1);
+    }
+
+    /** The same clients offer {@code rateFactor} times the run's rate. */
+    PeakLoad startLoad(int maximumRowCount, int rateFactor) throws InterruptedException {
+        PeakLoad.Settings peak = options.createLoadSettings(maximumRowCount);
+        PeakLoad load = new PeakLoad(
+                getSource(),
+                mix,
+                new PeakLoad.Settings(rateFactor * peak.changeRate(), maximumRowCount, peak.clientCount()),
+                recording::addCommit);
         sleepForFraction(1 / 3.0);
         return load;
     }
