@@ -9,7 +9,7 @@ import dev.slicerelay.capture.RulesImpact;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;
 import java.nio.file.Path;

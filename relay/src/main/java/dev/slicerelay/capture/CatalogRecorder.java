@@ -1,8 +1,8 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.control.OfficeTracker;
-import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.compile.Compilation;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;

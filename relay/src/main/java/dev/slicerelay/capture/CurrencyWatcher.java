@@ -1,7 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.rules.SourceCurrency;
+import dev.slicerelay.rules.compile.Compilation;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -51,7 +51,7 @@ public final class CurrencyWatcher {
         Optional<String> updated;
         // The settings of a database or a role apply only to new sessions.
         try (Connection newSession = source.openConnection()) {
-            updated = SourceCurrency.updateBindings(newSession, bindings);
+            updated = Compilation.updateCurrency(newSession, bindings);
         }
         return updated.isEmpty()
                 || Sql.executeUpdate(

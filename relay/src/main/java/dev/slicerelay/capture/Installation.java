@@ -2,12 +2,12 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.RulesCompiler;
-import dev.slicerelay.rules.RulesFile;
-import dev.slicerelay.rules.RulesRewriter;
 import dev.slicerelay.rules.WriteRules;
+import dev.slicerelay.rules.compile.Compilation;
+import dev.slicerelay.rules.compile.RulesCompiler;
+import dev.slicerelay.rules.compile.RulesRewriter;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;

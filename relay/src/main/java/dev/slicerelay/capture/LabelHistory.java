@@ -1,6 +1,6 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.rules.TableIdentity;
+import dev.slicerelay.rules.catalog.TableIdentity;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -5,7 +5,7 @@ import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.DeviceId;
-import dev.slicerelay.rules.RemovalLimit;
+import dev.slicerelay.rules.compile.Compilation;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -51,7 +51,7 @@ public final class PauseStore {
         return new DeliveryPolicy(
                 rows.getFirst().pause().paused(),
                 rows.stream().skip(1).collect(Collectors.toUnmodifiableMap(PolicyRow::officeId, PolicyRow::pause)),
-                RemovalLimit.readPercents(rows.getFirst().bindings()),
+                Compilation.readRemovalPercents(rows.getFirst().bindings()),
                 Set.of());
     }
 

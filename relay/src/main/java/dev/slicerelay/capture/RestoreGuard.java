@@ -2,8 +2,8 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.rules.Compilation;
-import dev.slicerelay.rules.DroppedKeys;
+import dev.slicerelay.rules.compile.Compilation;
+import dev.slicerelay.rules.compile.DroppedKeys;
 import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

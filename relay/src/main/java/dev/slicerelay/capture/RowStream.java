@@ -6,7 +6,7 @@ import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UnreadableRows;
-import dev.slicerelay.rules.VirtualColumns;
+import dev.slicerelay.rules.catalog.VirtualColumns;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;

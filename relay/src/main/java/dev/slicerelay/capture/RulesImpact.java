@@ -1,8 +1,8 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.DeliveredTable;
+import dev.slicerelay.rules.compile.Compilation;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -24,7 +24,7 @@ public record RulesImpact(Names gained, Names lost, List<String> futureExclusion
 
     static RulesImpact readImpact(Connection connection, Compilation compilation) throws SQLException {
         List<DeliveredTable> before = readInstalledTables(connection, compilation.definition());
-        List<DeliveredTable> after = DeliveredTable.listTables(compilation.bindings());
+        List<DeliveredTable> after = Compilation.listDeliveredTables(compilation.bindings());
         return new RulesImpact(
                 subtractTables(after, before), subtractTables(before, after), compilation.listFutureExclusions());
     }
@@ -32,7 +32,7 @@ public record RulesImpact(Names gained, Names lost, List<String> futureExclusion
     private static List<DeliveredTable> readInstalledTables(Connection connection, Definition next)
             throws SQLException {
         Optional<List<DeliveredTable>> recorded =
-                Installation.findBindings(connection).map(DeliveredTable::listTables);
+                Installation.findBindings(connection).map(Compilation::listDeliveredTables);
         if (recorded.isEmpty() || !recorded.get().isEmpty()) {
             return recorded.orElse(List.of());
         }

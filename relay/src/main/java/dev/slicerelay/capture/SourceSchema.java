@@ -1,7 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.rules.VirtualColumns;
+import dev.slicerelay.rules.catalog.VirtualColumns;
 import dev.slicerelay.source.Migrations;
 import dev.slicerelay.source.SourceFormat;
 import dev.slicerelay.source.Sql;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.slicerelay.rules.TableIdentity;
+import dev.slicerelay.rules.catalog.TableIdentity;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;

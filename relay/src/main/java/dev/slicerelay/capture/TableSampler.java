@@ -2,7 +2,7 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.rules.catalog.TableSize;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

@@ -2,7 +2,7 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Warning;
-import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.rules.compile.Compilation;
 import dev.slicerelay.source.RoutedConnection;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

@@ -8,8 +8,8 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.DeliveredTable;
+import dev.slicerelay.rules.compile.Compilation;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -33,7 +33,7 @@ public record WriteNames(long id, List<DeliveredTable> tables) {
         }
         // Any replicated table may become writable before a write that names it is decided.
         Map<Long, DeliveredTable> tables = new LinkedHashMap<>();
-        DeliveredTable.listTables(compilation.bindings()).forEach(table -> tables.put(table.id(), table));
+        Compilation.listDeliveredTables(compilation.bindings()).forEach(table -> tables.put(table.id(), table));
         compilation.writableNames().forEach(table -> tables.putIfAbsent(table.id(), table));
         String json = MAPPER.valueToTree(tables.values()).toString();
         statements.add(Sql.getResource(WriteNames.class, "record-write-names.sql"));

@@ -3,7 +3,7 @@ package dev.slicerelay.closure;
 import dev.slicerelay.capture.TableSampler;
 import dev.slicerelay.io.ByteCounts;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.rules.catalog.TableSize;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;

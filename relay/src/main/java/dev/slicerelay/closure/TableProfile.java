@@ -3,7 +3,7 @@ package dev.slicerelay.closure;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
-import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.rules.catalog.TableSize;
 import dev.slicerelay.store.blocks.BlockFormat;
 import dev.slicerelay.store.blocks.PackedBlock;
 import dev.slicerelay.store.blocks.PackedBlockWriter;

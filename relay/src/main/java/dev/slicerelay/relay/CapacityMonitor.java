@@ -7,7 +7,7 @@ import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.rules.catalog.TableSize;
 import dev.slicerelay.source.Source;
 import java.io.File;
 import java.lang.management.ManagementFactory;

@@ -20,7 +20,7 @@ import dev.slicerelay.model.TableIds;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.replica.Replica;
-import dev.slicerelay.rules.KeySpelling;
+import dev.slicerelay.rules.query.KeySpelling;
 import dev.slicerelay.source.Source;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -54,7 +54,7 @@ public record Definition(long id, Schema schema, int officesTable, boolean offic
     public Schema getOfficeSchema() {
         List<Table> tables =
                 officesTableReplicated ? schema.tables() : schema.tables().subList(0, officesTable);
-        return new Schema(schema.catalogId(), WriteBinder.renameReceiptTable(tables), schema.foreignKeys());
+        return new Schema(schema.catalogId(), SourceReceipts.renameReceiptTable(tables), schema.foreignKeys());
     }
 
     /** Returns the source's own tables among those that exist at offices. */

@@ -28,7 +28,7 @@ public final class SelectionAnalysis {
     }
 
     /** Returns the references to {@code table}, without those whose parents are selected whenever the child is in the slice. */
-    List<ForeignKey> listAddingReferences(int table) {
+    public List<ForeignKey> listAddingReferences(int table) {
         List<ForeignKey> keys = definition.schema().foreignKeys();
         return hasUnfilteredRule(table, new Rule.AllOffices())
                 ? List.of()
@@ -39,7 +39,7 @@ public final class SelectionAnalysis {
     }
 
     /** Returns the selectors of {@code rule} that start from a table whose selection depends on the rule's own table. */
-    List<Rule.LinkSelector> listRecursiveLinks(Rule rule) {
+    public List<Rule.LinkSelector> listRecursiveLinks(Rule rule) {
         // The component of the only root is the last.
         List<Integer> cycle = ComponentFinder.findComponents(
                         List.of(rule.table()),

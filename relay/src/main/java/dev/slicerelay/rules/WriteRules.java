@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param functionNames the unqualified names by which a function could appear, change or vanish
  * @param names the current names of {@code tables}
  * @param relationIds the object ids of the tables on which these rules depend
- * @param vacantNames see {@link Compilation}
+ * @param vacantNames see {@code Compilation}
  */
 public record WriteRules(
         boolean hasReceipts,

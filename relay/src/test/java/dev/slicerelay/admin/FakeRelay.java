@@ -10,7 +10,7 @@ import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Peer;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;

@@ -7,7 +7,7 @@ import dev.slicerelay.closure.OfficeChangeCounts;
 import dev.slicerelay.delivery.LargeDelivery;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ApplyReport;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.rules.RulesFile;
-import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.rules.catalog.TableSize;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;

@@ -16,7 +16,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.replica.FeedThread;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;

@@ -13,7 +13,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
-import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.rules.catalog.TableSize;
 import dev.slicerelay.store.sets.OfficeSets;
 import java.io.File;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.security.CredentialWarnings;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;

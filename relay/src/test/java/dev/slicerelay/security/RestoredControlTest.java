@@ -14,7 +14,7 @@ import dev.slicerelay.control.SourceControlPlane;
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Token;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -17,7 +17,7 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.TlsClient;
 import dev.slicerelay.protocol.Token;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.security.RelayControl;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;

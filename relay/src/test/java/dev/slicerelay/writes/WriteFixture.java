@@ -8,7 +8,7 @@ import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Settlement;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Polling;

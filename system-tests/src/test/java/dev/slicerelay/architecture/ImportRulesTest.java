@@ -43,6 +43,13 @@ class ImportRulesTest {
     }
 
     @Test
+    void rulesImportsPointOneWay() {
+        assertImportOrder(
+                "rules.syntax", "rules.catalog", "rules.predicate", "rules.query", "rules.compile", "rules.plan");
+        assertNoImport("rules", "rules.*..");
+    }
+
+    @Test
     void storeImportsPointOneWay() {
         assertImportOrder("store.memory", "store.blocks", "store.rows", "store.sets");
     }

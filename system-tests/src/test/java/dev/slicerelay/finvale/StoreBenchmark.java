@@ -14,7 +14,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.rules.catalog.TableSize;
 import dev.slicerelay.store.StoreThreading;
 import java.io.File;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.control.KnownPolicy;
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

@@ -6,7 +6,7 @@ import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ChecksummedFiles;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
-import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.io.IOException;
