@@ -9,6 +9,7 @@ public final class ChunkBuffers {
     private static final long[] NO_VALUES = {};
 
     private final List<long[]> columnValues = new ArrayList<>();
+    private final List<long[]> fieldRanges = new ArrayList<>();
     private byte[] bytes = NO_BYTES;
 
     byte[] reserveBytes(int length) {
@@ -20,12 +21,21 @@ public final class ChunkBuffers {
     }
 
     long[] reserveValues(int column, int rowCount) {
-        while (columnValues.size() <= column) {
-            columnValues.add(NO_VALUES);
+        return reserveArray(columnValues, column, rowCount);
+    }
+
+    /** The array is needed only while one column is decoded. */
+    long[] reserveFieldRanges(int field, int valueCount) {
+        return reserveArray(fieldRanges, field, valueCount);
+    }
+
+    private static long[] reserveArray(List<long[]> arrays, int index, int length) {
+        while (arrays.size() <= index) {
+            arrays.add(NO_VALUES);
         }
-        if (columnValues.get(column).length < rowCount) {
-            columnValues.set(column, new long[rowCount]);
+        if (arrays.get(index).length < length) {
+            arrays.set(index, new long[length]);
         }
-        return columnValues.get(column);
+        return arrays.get(index);
     }
 }

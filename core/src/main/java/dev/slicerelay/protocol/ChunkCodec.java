@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each column has a flag byte, a NULL bitmap if it has NULLs, and its non-NULL values. Longs are a {@link LongVector}
  * or, where that is shorter, the first value and a vector of differences. Byte strings are a vector of lengths and then all bytes. A
- * compressed payload consists of {@link PayloadSections}, so that a reader decompresses only the columns that it needs.
+ * compressed payload consists of {@link PayloadSections}, so that a reader decompresses only the columns that it needs. A column of
+ * many values may be <em>transformed</em> first, by {@link NumberTransforms} or into {@link StringFields}.
  */
 public final class ChunkCodec {
     public static final int MAX_ROW_COUNT = 4096;
@@ -28,10 +29,16 @@ public final class ChunkCodec {
 
     static final int HAS_NULLS = 1;
     static final int DELTA_ENCODED = 2;
+    static final int SCALED = 4;
+    static final int DICTIONARY_ENCODED = 8;
+    static final int HAS_FIELDS = 16;
 
     // RowStub and PartialChunk have the tags 1 and 2.
     static final int UNCOMPRESSED_TAG = 0;
     static final int COMPRESSED_TAG = 3;
+
+    /** A compressed payload that may have the flags from {@link #SCALED} on, which protocol version 4 lacks. */
+    static final int TRANSFORMED_TAG = 4;
 
     private ChunkCodec() {}
 
@@ -40,7 +47,7 @@ public final class ChunkCodec {
         return operation == Operation.DELETE ? table.getColumns(table.keyColumns()) : table.columns();
     }
 
-    /** Encodes {@code images}, which are keys if {@code operation} is a delete. */
+    /** Encodes {@code images}, which are keys if {@code operation} is a delete, without transforms. */
     public static Message.Chunk encodeChunk(
             Schema schema, int table, Operation operation, @Nullable BitSet changedColumns, List<byte[]> images) {
         List<Column> columns = getChunkColumns(schema.getTable(table), operation);
@@ -48,7 +55,8 @@ public final class ChunkCodec {
         Arrays.setAll(rows, row -> row);
         List<RowColumns.Selection> selections =
                 List.of(new RowColumns.Selection(new RowColumns(columns, images), rows));
-        byte[] payload = ColumnEncoder.encodePayload(columns, IntUnaryOperator.identity(), selections, rows.length);
+        byte[] payload =
+                ColumnEncoder.encodePayload(columns, IntUnaryOperator.identity(), selections, rows.length, false);
         return new Message.Chunk(table, operation, changedColumns, rows.length, payload);
     }
 
@@ -64,8 +72,8 @@ public final class ChunkCodec {
                 .sum();
         IntUnaryOperator columnIndexes =
                 operation == Operation.DELETE ? table.keyColumns()::get : IntUnaryOperator.identity();
-        byte[] payload =
-                ColumnEncoder.encodePayload(getChunkColumns(table, operation), columnIndexes, selections, rowCount);
+        byte[] payload = ColumnEncoder.encodePayload(
+                getChunkColumns(table, operation), columnIndexes, selections, rowCount, true);
         return new Message.Chunk(tableIndex, operation, changedColumns, rowCount, payload);
     }
 

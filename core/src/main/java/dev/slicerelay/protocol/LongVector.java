@@ -16,7 +16,7 @@ import java.util.function.IntConsumer;
  * would encode every repetition again (journal/merge-passes.md).
  */
 final class LongVector {
-    private static final int MIN_FIXED_WIDTH_COUNT = 512;
+    static final int MIN_FIXED_WIDTH_COUNT = 512;
     private static final int SAMPLE_COUNT = 256;
     private static final int SAMPLE_TABLE_BITS = 9;
     private static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
@@ -29,6 +29,16 @@ final class LongVector {
 
     /** Writes the first {@code count} values, and passes the end offset of each finished part to compress by itself to {@code frameEnds}. */
     static void writeValues(long[] values, int count, ByteWriter output, IntConsumer frameEnds) {
+        writeVector(values, count, false, output, frameEnds);
+    }
+
+    /** Like {@link #writeValues}, but always in planes. It suits dense numbers, such as those of a dictionary's entries. */
+    static void writeSymbols(long[] values, int count, ByteWriter output, IntConsumer frameEnds) {
+        writeVector(values, count, true, output, frameEnds);
+    }
+
+    private static void writeVector(
+            long[] values, int count, boolean isDense, ByteWriter output, IntConsumer frameEnds) {
         if (count < MIN_FIXED_WIDTH_COUNT) {
             for (int index = 0; index < count; index++) {
                 output.writeSigned(values[index]);
@@ -42,7 +52,7 @@ final class LongVector {
             maximum = Math.max(maximum, values[index]);
         }
         int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum), Byte.SIZE);
-        boolean hasPlanes = width <= 1 || !hasManyRepetitions(values);
+        boolean hasPlanes = width <= 1 || isDense || !hasManyRepetitions(values);
         output.writeSigned(minimum);
         output.writeByte(2 * width + (hasPlanes ? 1 : 0));
         int start = output.allocateBytes(width * count);
@@ -69,7 +79,7 @@ final class LongVector {
         }
     }
 
-    private static boolean hasManyRepetitions(long[] values) {
+    static boolean hasManyRepetitions(long[] values) {
         long[] table = new long[1 << SAMPLE_TABLE_BITS];
         int repetitionCount = 0;
         for (int index = 0; index < SAMPLE_COUNT; index++) {
@@ -88,11 +98,7 @@ final class LongVector {
             }
             return;
         }
-        values[0] = input.readSigned();
-        // The C1 compiler, which offices use, compiles Arrays.fill to a loop over single elements.
-        for (int filledCount = 1; filledCount < count; filledCount *= 2) {
-            System.arraycopy(values, 0, values, filledCount, Math.min(filledCount, count - filledCount));
-        }
+        fillValues(values, count, input.readSigned());
         int header = input.readInt(2 * Long.BYTES + 1);
         int width = header / 2;
         boolean hasPlanes = header % 2 == 1;
@@ -108,6 +114,16 @@ final class LongVector {
             for (int index = transposedCount; index < count; index++, offset += stride) {
                 values[index] += (data[offset] & 0xFFL) << shift;
             }
+        }
+    }
+
+    /** The C1 compiler, which offices use, compiles {@code Arrays.fill} to a loop over single elements. */
+    static void fillValues(long[] values, int count, long value) {
+        if (count > 0) {
+            values[0] = value;
+        }
+        for (int filledCount = 1; filledCount < count; filledCount *= 2) {
+            System.arraycopy(values, 0, values, filledCount, Math.min(filledCount, count - filledCount));
         }
     }
 

@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The separately compressed ranges of columns in a payload of {@link ChunkCodec}. An uncompressed payload is one section. */
 final class PayloadSections {
+    static final int MAX_ASSEMBLY_BYTES = 1 << 20;
+
     /** A Zstandard block has at least 4 bytes, and decodes to at most 128 KiB. */
     private static final int MAX_COMPRESSION_RATIO = 32 * 1024;
 
@@ -18,6 +20,10 @@ final class PayloadSections {
     private final byte[] payload;
     private final byte[] decodedBytes;
     private final Section[] sectionsByColumn;
+    private final AssemblyArea assemblyArea;
+
+    /** The range of the decoded bytes, after all sections, in which {@link StringFields} assembles values. */
+    record AssemblyArea(int offset, int length) {}
 
     /** {@code offset} and {@code length} are a range of the decoded bytes. {@code endColumn} is exclusive. */
     record Section(int firstColumn, int endColumn, int offset, int length, int frameOffset, int frameLength) {}
@@ -29,10 +35,11 @@ final class PayloadSections {
         int tag = input.readByte();
         if (tag == ChunkCodec.UNCOMPRESSED_TAG) {
             decodedBytes = payload;
+            assemblyArea = new AssemblyArea(payload.length, 0);
             Arrays.fill(sectionsByColumn, new Section(0, columnCount, 1, payload.length - 1, 0, 0));
             return;
         }
-        if (tag != ChunkCodec.COMPRESSED_TAG) {
+        if (tag != ChunkCodec.COMPRESSED_TAG && tag != ChunkCodec.TRANSFORMED_TAG) {
             throw new MalformedDataException("a chunk's payload has the tag " + tag);
         }
         int offset = 0;
@@ -42,10 +49,12 @@ final class PayloadSections {
             column = section.endColumn;
             offset += section.length;
         }
+        assemblyArea =
+                new AssemblyArea(offset, tag == ChunkCodec.TRANSFORMED_TAG ? input.readInt(MAX_ASSEMBLY_BYTES) : 0);
         if (input.hasRemaining()) {
             throw new MalformedDataException("trailing bytes after a chunk of " + columnCount + " columns");
         }
-        decodedBytes = buffers.reserveBytes(offset);
+        decodedBytes = buffers.reserveBytes(offset + assemblyArea.length);
     }
 
     private Section readSection(ByteReader input, int firstColumn, int offset) {
@@ -63,6 +72,10 @@ final class PayloadSections {
     /** Only the ranges that {@link #decompressSection} has returned are valid. */
     byte[] getDecodedBytes() {
         return decodedBytes;
+    }
+
+    AssemblyArea getAssemblyArea() {
+        return assemblyArea;
     }
 
     Section decompressSection(int column) {

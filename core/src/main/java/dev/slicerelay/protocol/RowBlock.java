@@ -137,13 +137,14 @@ public final class RowBlock implements Row {
         long[] result = buffers.reserveValues(column, rowCount);
         if (longColumns[column] && (flags & ChunkCodec.DELTA_ENCODED) != 0) {
             long firstValue = input.readSigned();
-            LongVector.readValues(input, data, result, valueCount - 1);
+            NumberTransforms.readValues(flags, input, data, result, valueCount - 1);
             sumDifferences(firstValue, result, valueCount);
+        } else if (longColumns[column]) {
+            NumberTransforms.readValues(flags, input, data, result, valueCount);
+        } else if ((flags & ChunkCodec.HAS_FIELDS) != 0) {
+            StringFields.readValues(input, data, sections.getAssemblyArea(), result, valueCount, buffers);
         } else {
-            LongVector.readValues(input, data, result, valueCount);
-        }
-        if (!longColumns[column]) {
-            readByteStrings(input, result, valueCount);
+            StringFields.readPlainValues(input, data, result, valueCount);
         }
         if (hasNulls) {
             insertNulls(result, valueCount, nullOffsets[column]);
@@ -179,21 +180,5 @@ public final class RowBlock implements Row {
             result[index] = value;
             value += difference;
         }
-    }
-
-    /** Adds its offset to each length in {@code result}. */
-    private void readByteStrings(ByteReader input, long[] result, int count) {
-        int start = input.skip(0);
-        long offset = start;
-        for (int index = 0; index < count; index++) {
-            long length = result[index];
-            if (length < 0 || length > data.length - offset) {
-                throw new MalformedDataException(
-                        "expected " + length + " bytes at offset " + offset + " of " + data.length);
-            }
-            result[index] = offset << 32 | length;
-            offset += length;
-        }
-        input.skip((int) offset - start);
     }
 }

@@ -5,6 +5,7 @@ import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Row images parsed into columns, from which {@link ChunkCodec} encodes any selection of rows. Immutable. */
 public final class RowColumns {
@@ -33,6 +34,28 @@ public final class RowColumns {
         values = builder.values;
         nulls = builder.nulls;
         byteStrings = trimsStrings ? builder.strings.toByteArray() : builder.strings.getArray();
+    }
+
+    private RowColumns(RowBlock rows) {
+        rowCount = rows.getRowCount();
+        columnsWithNulls = new boolean[rows.getColumnCount()];
+        values = new long[columnsWithNulls.length * rowCount];
+        nulls = new long[Math.ceilDiv(values.length, Long.SIZE)];
+        byteStrings = rows.getArray();
+        for (int column = 0; column < columnsWithNulls.length; column++) {
+            System.arraycopy(rows.getValues(column), 0, values, getColumnStart(column), rowCount);
+            for (int row : rows.getNullRows(column)) {
+                int index = getColumnStart(column) + row;
+                nulls[index >>> 6] |= 1L << index;
+                columnsWithNulls[column] = true;
+            }
+        }
+    }
+
+    /** The result is valid as long as {@code rows}. */
+    static Selection selectAllRows(RowBlock rows) {
+        return new Selection(
+                new RowColumns(rows), IntStream.range(0, rows.getRowCount()).toArray());
     }
 
     private static Builder parseImages(List<Column> columns, List<byte[]> images) {

@@ -1,11 +1,10 @@
 package dev.slicerelay.protocol;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.slicerelay.model.ByteWriter;
-import org.jspecify.annotations.Nullable;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** Compresses the columns of one payload at a time into the sections that {@link PayloadSections} reads. Not thread-safe. */
 final class SectionWriter {
@@ -26,12 +25,25 @@ final class SectionWriter {
     private ByteWriter columns = new ByteWriter();
     private ByteWriter frames = new ByteWriter();
     private ByteWriter payload = new ByteWriter();
-    private @Nullable ZstdCompressCtx compressor;
-    private @Nullable ZstdCompressCtx randomBytesCompressor;
+    private final Map<Content, ZstdCompressCtx> compressors = new EnumMap<>(Content.class);
     // Both are offsets in columns.
     private int sectionStart;
     private int frameStart;
     private int sectionColumnCount;
+    private boolean isTransformed;
+    private int assemblyBytes;
+
+    /** What a frame has. */
+    private enum Content {
+        /** Repeated sequences are likely. */
+        SEQUENCES,
+        /** Each byte is a value of its own, and a match other than a run is chance. */
+        SYMBOLS,
+        RANDOM_BYTES
+    }
+
+    /** A state within the current section. */
+    record Mark(int columnBytes, int frameBytes, int frameStart) {}
 
     /** Returns the buffer to which the caller writes the columns. */
     ByteWriter startPayload() {
@@ -43,14 +55,71 @@ final class SectionWriter {
         sectionStart = columns.size();
         frameStart = sectionStart;
         sectionColumnCount = 0;
+        isTransformed = false;
+        assemblyBytes = 0;
         return columns;
     }
 
     /** Declares that the bytes from {@code offset} on have other statistics than those before. */
     void endPart(int offset) {
+        endPart(offset, Content.SEQUENCES);
+    }
+
+    /** Like {@link #endPart}, for a part in which sequences other than runs repeat only by chance. */
+    void endSymbols(int offset) {
+        endPart(offset, Content.SYMBOLS);
+    }
+
+    private void endPart(int offset, Content content) {
         if (offset - frameStart >= MIN_FRAME_BYTES) {
-            writeFrame(offset, endsWithRandomBytes(offset));
+            writeFrame(offset, endsWithRandomBytes(offset) ? Content.RANDOM_BYTES : content);
         }
+    }
+
+    /** Like {@link #endPart}, for byte strings. */
+    void endText(int offset) {
+        if (offset - frameStart >= MIN_FRAME_BYTES) {
+            writeFrame(offset, Content.SEQUENCES);
+        }
+    }
+
+    Mark markPosition() {
+        return new Mark(columns.size(), frames.size(), frameStart);
+    }
+
+    /** Discards the bytes since {@code mark}. */
+    void rewindTo(Mark mark) {
+        columns.truncateBytes(mark.columnBytes);
+        frames.truncateBytes(mark.frameBytes);
+        frameStart = mark.frameStart;
+    }
+
+    /** Returns about the compressed size of the bytes since {@code mark}. */
+    int measureSince(Mark mark) {
+        return frames.size() - mark.frameBytes + columns.size() - frameStart - (mark.columnBytes - mark.frameStart);
+    }
+
+    /** Returns the compressed size of the first {@code length} bytes of {@code text}. */
+    int measureText(byte[] text, int length) {
+        int offset = frames.size();
+        compressBytes(text, 0, length, Content.SEQUENCES);
+        int frameLength = frames.size() - offset;
+        frames.truncateBytes(offset);
+        return frameLength;
+    }
+
+    boolean canAssemble(long byteCount) {
+        return byteCount + StringFields.PADDING_BYTES <= PayloadSections.MAX_ASSEMBLY_BYTES - assemblyBytes;
+    }
+
+    int getAssemblyBytes() {
+        return assemblyBytes;
+    }
+
+    /** Records a transformed column that takes the next {@code byteCount} bytes of the assembly area. */
+    void markTransformed(int byteCount) {
+        isTransformed = true;
+        assemblyBytes += byteCount;
     }
 
     /** The low bytes of times, amounts and scattered ids do not compress. */
@@ -75,9 +144,13 @@ final class SectionWriter {
     }
 
     byte[] finishPayload() {
-        boolean isCompressed = payload.size() > 1;
+        boolean isCompressed = payload.size() > 1 || isTransformed;
         if (isCompressed && sectionColumnCount > 0) {
             writeSection();
+        }
+        if (isTransformed) {
+            payload.getArray()[0] = ChunkCodec.TRANSFORMED_TAG;
+            payload.writeVarint(assemblyBytes);
         }
         byte[] result = (isCompressed ? payload : columns).toByteArray();
         if (columns.getArray().length > MAX_RETAINED_BYTES) {
@@ -90,7 +163,7 @@ final class SectionWriter {
 
     private void writeSection() {
         if (frameStart < columns.size()) {
-            writeFrame(columns.size(), false);
+            writeFrame(columns.size(), Content.SEQUENCES);
         }
         payload.writeVarint(sectionColumnCount);
         payload.writeVarint(columns.size() - sectionStart);
@@ -101,23 +174,26 @@ final class SectionWriter {
         sectionColumnCount = 0;
     }
 
-    private ZstdCompressCtx getCompressor(boolean isRandom) {
-        if (isRandom && randomBytesCompressor == null) {
-            randomBytesCompressor = new ZstdCompressCtx().setLevel(RANDOM_BYTES_LEVEL);
-        } else if (!isRandom && compressor == null) {
-            compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
-        }
-        return requireNonNull(isRandom ? randomBytesCompressor : compressor);
+    private static ZstdCompressCtx createCompressor(Content content) {
+        ZstdCompressCtx compressor = new ZstdCompressCtx();
+        return switch (content) {
+            case SEQUENCES -> compressor.setLevel(COMPRESSION_LEVEL);
+            case SYMBOLS ->
+                compressor.setLevel(COMPRESSION_LEVEL).setMinMatch(7).setHashLog(6);
+            case RANDOM_BYTES -> compressor.setLevel(RANDOM_BYTES_LEVEL);
+        };
     }
 
-    private void writeFrame(int endOffset, boolean isRandom) {
-        int length = endOffset - frameStart;
+    private void writeFrame(int endOffset, Content content) {
+        compressBytes(columns.getArray(), frameStart, endOffset - frameStart, content);
+        frameStart = endOffset;
+    }
+
+    private void compressBytes(byte[] source, int sourceOffset, int length, Content content) {
         int maxLength = (int) Zstd.compressBound(length);
         int offset = frames.allocateBytes(maxLength);
+        ZstdCompressCtx compressor = compressors.computeIfAbsent(content, SectionWriter::createCompressor);
         frames.truncateBytes(offset
-                + getCompressor(isRandom)
-                        .compressByteArray(
-                                frames.getArray(), offset, maxLength, columns.getArray(), frameStart, length));
-        frameStart = endOffset;
+                + compressor.compressByteArray(frames.getArray(), offset, maxLength, source, sourceOffset, length));
     }
 }

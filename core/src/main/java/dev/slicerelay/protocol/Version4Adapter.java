@@ -1,14 +1,16 @@
 package dev.slicerelay.protocol;
 
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.Message.Hello;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 
 /**
- * How the protocol of release 0.3.0 differs from the current one. It has no tagged fields, record terminators, capabilities or later
- * message types, and it sends a warning's kind as an index. Relays speak it to offices of that release, and offices and commands to
+ * How the protocol of release 0.3.0 differs from the current one. It has no tagged fields, record terminators, capabilities, column
+ * transforms or later message types, and it sends a warning's kind as an index. Relays speak it to offices of that release, and offices and commands to
  * its relays.
  */
 public final class Version4Adapter {
@@ -50,6 +52,21 @@ public final class Version4Adapter {
                 : new Warning(
                         Warning.Kind.OFFICE_NEEDS_UPGRADE,
                         "[" + warning.kind().name().toLowerCase(Locale.ROOT) + "] " + warning.text());
+    }
+
+    /** Returns {@code chunk} without the transforms that 0.3.0 cannot read. */
+    public static Message.Chunk adaptChunk(Schema schema, Message.Chunk chunk) {
+        if (chunk.payload()[0] != ChunkCodec.TRANSFORMED_TAG) {
+            return chunk;
+        }
+        RowBlock rows = ChunkCodec.decodeChunk(schema, chunk);
+        byte[] payload = ColumnEncoder.encodePayload(
+                ChunkCodec.getChunkColumns(schema.getTable(chunk.table()), chunk.operation()),
+                IntUnaryOperator.identity(),
+                List.of(RowColumns.selectAllRows(rows)),
+                chunk.rowCount(),
+                false);
+        return new Message.Chunk(chunk.table(), chunk.operation(), chunk.changedColumns(), chunk.rowCount(), payload);
     }
 
     static void checkMessageType(MessageFormat<?> format) {

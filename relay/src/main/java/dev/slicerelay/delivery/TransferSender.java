@@ -12,6 +12,7 @@ import dev.slicerelay.protocol.ApplyReport;
 import dev.slicerelay.protocol.Capability;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.ProtocolViolationException;
+import dev.slicerelay.protocol.Version4Adapter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,8 +139,8 @@ final class TransferSender {
         reportsProgress = transfer.isContinuation();
         limiter.onTransferBegun();
         if (transfer.getId() == Transfer.INLINE_ID) {
-            List<Message.Chunk> chunks =
-                    transfer.encodeSmallRows(services.options().turnBytes());
+            List<Message.Chunk> chunks = adaptChunks(
+                    transfer, transfer.encodeSmallRows(services.options().turnBytes()));
             link.send(
                     transfer.isComplete()
                             ? begin
@@ -293,8 +294,17 @@ final class TransferSender {
         }
     }
 
-    private static List<Message> encodeStep(Transfer transfer, int maxBytes, OptionalLong progressSchemaHash) {
-        List<Message> messages = new ArrayList<>(transfer.encodeChunks(maxBytes));
+    private List<Message.Chunk> adaptChunks(Transfer transfer, List<Message.Chunk> chunks) {
+        return office.hello().peer().protocolVersion() > Version4Adapter.VERSION
+                ? chunks
+                : chunks.stream()
+                        .map(chunk ->
+                                Version4Adapter.adaptChunk(transfer.getLedger().getSchema(), chunk))
+                        .toList();
+    }
+
+    private List<Message> encodeStep(Transfer transfer, int maxBytes, OptionalLong progressSchemaHash) {
+        List<Message> messages = new ArrayList<>(adaptChunks(transfer, transfer.encodeChunks(maxBytes)));
         if (!messages.isEmpty() && progressSchemaHash.isPresent()) {
             transfer.describeProgress(progressSchemaHash.getAsLong()).ifPresent(messages::add);
         }

@@ -162,7 +162,7 @@ class RollingUpgradeTest {
     @Test
     void loadsAndLimitsAnOfficeOfThePreviousRelease() {
         fleet.runInit(CURRENT, RULES).requireSuccess();
-        source.execute("INSERT INTO account SELECT n, 1 FROM generate_series(10000, 107999) n");
+        source.execute("INSERT INTO account SELECT n, 1, 'Account ' || n FROM generate_series(10000, 107999) n");
         fleet.startRelay(CURRENT);
         OfficeProcess office = startOffice(PREVIOUS, "1", DatabaseKind.SQLITE);
         checkExactSlice(office);
