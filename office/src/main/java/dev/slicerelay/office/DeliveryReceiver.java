@@ -56,6 +56,7 @@ final class DeliveryReceiver {
     private boolean hasPartialChunk;
 
     private boolean hasCommittedOnConnection;
+    private boolean hasReceivedRemovalLimits;
     private boolean expectsContinuation;
     private @Nullable DeliveredKeys keys;
     private Instant receiveTime = Instant.EPOCH;
@@ -158,6 +159,7 @@ final class DeliveryReceiver {
     /** Cancels a {@link StreamingApply}, whose transaction has not counted the rows. */
     void setRemovalLimits(Message.RemovalLimits limits) {
         cancelStreaming();
+        hasReceivedRemovalLimits |= !limits.equals(Message.RemovalLimits.NONE);
         database.setRemovalLimits(limits);
     }
 
@@ -188,18 +190,36 @@ final class DeliveryReceiver {
         Executor executor = environment.applyExecutor();
         if (streaming != null) {
             streaming.onChunkSpooled();
-        } else if (executor != null && !hasPartialChunk && mayStream(current.begin())) {
-            long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
-            if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
-                spool.moveToDisk();
-                StreamingApply apply = new StreamingApply(database, spool);
-                executor.execute(wrapInTurn(
-                        current.begin().expectedRowCount(),
-                        apply::isCancelled,
-                        () -> apply.runTransaction(current.schema(), current.begin())));
-                streaming = apply;
-            }
+        } else if (executor != null
+                && !hasPartialChunk
+                && (spool.isOnDisk() || spool.getRowCount() >= MIN_STREAMING_ROW_COUNT)
+                && StreamingApply.shouldStart(
+                        current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount()),
+                        current.begin().expectedRowCount())) {
+            startStreaming(current, executor);
         }
+    }
+
+    private void startStreaming(Reception current, Executor executor) {
+        boolean mayBlockWriters = mayBlockWriters(current.begin());
+        if (!mayBlockWriters && !mayMergeEarly(current)) {
+            return;
+        }
+        spool.moveToDisk();
+        StreamingApply apply = new StreamingApply(database, spool, current.begin(), mayBlockWriters);
+        Runnable transaction = () -> apply.runTransaction(current.schema());
+        MachineQueue queue = environment.queue();
+        if (mayBlockWriters || queue == null) {
+            executor.execute(wrapInTurn(current.begin().expectedRowCount(), apply::isCancelled, transaction));
+        } else {
+            // While other merges fill the cores, an early start gains nothing.
+            executor.execute(() -> {
+                if (!queue.tryRunInTurn(transaction)) {
+                    apply.skipTransaction();
+                }
+            });
+        }
+        streaming = apply;
     }
 
     private Message.Chunk completeChunk(Schema schema, Message.Chunk chunk) {
@@ -214,11 +234,17 @@ final class DeliveryReceiver {
                         + " was changed or deleted locally, so the relay must send it again"));
     }
 
-    /** Only a large catch-up may block local writers while it waits for the network. A page merge never does. */
-    private boolean mayStream(Message.Begin begin) {
-        return (spool.isOnDisk() || spool.getRowCount() >= MIN_STREAMING_ROW_COUNT)
-                && (!database.blocksLocalWriters()
-                        || (!hasCommittedOnConnection && begin.expectedRowCount() >= MIN_BLOCKING_STREAM_ROW_COUNT));
+    /** Only a large catch-up may block local writers while it waits for the network. */
+    private boolean mayBlockWriters(Message.Begin begin) {
+        return !database.blocksLocalWriters()
+                || (!hasCommittedOnConnection && begin.expectedRowCount() >= MIN_BLOCKING_STREAM_ROW_COUNT);
+    }
+
+    /** Removal limits follow the last chunk, and would cancel the merge. */
+    private boolean mayMergeEarly(Reception current) {
+        return !hasReceivedRemovalLimits
+                && database.expectsPageMerge(current.begin().expectedRowCount())
+                && current.schema().equals(database.getSchema());
     }
 
     /** A delivery that mostly deletes is the shorter job, and revokes rows, so it has priority. */

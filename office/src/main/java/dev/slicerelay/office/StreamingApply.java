@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.ArrivingChunks;
 import dev.slicerelay.office.apply.OfficeDatabase;
-import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
 import java.util.Iterator;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>It reads from the spool, so a rollback loses no chunk. It commits only after {@link #commitDelivery}. Until it is done
  * it owns the database, and the session's thread must not use that.
  */
-final class StreamingApply implements StoredChunks {
+final class StreamingApply implements ArrivingChunks {
     private static final Logger LOG = LoggerFactory.getLogger(StreamingApply.class);
     /** A shorter overlap gains too little to justify a thread. */
     private static final long MIN_OVERLAP_MILLIS = 200;
@@ -31,20 +31,32 @@ final class StreamingApply implements StoredChunks {
 
     private static final long APPLIED_ROWS_PER_MILLI = 100;
 
+    /** A page merge of fewer rows, or while fewer arrive, gains less than it costs to read their keys back for their children. */
+    private static final long MIN_EARLY_MERGE_ROW_COUNT = 50_000;
+
     private final OfficeDatabase database;
+    private final Message.Begin begin;
+    private final boolean mayBlockWriters;
     private final Spool spool;
     private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
 
     // Guarded by this.
     private int chunkCount;
+    private long rowCount;
     private @Nullable Position target;
     private boolean cancelled;
 
-    /** {@code spool} must be {@linkplain Spool#isOnDisk on disk}. */
-    StreamingApply(OfficeDatabase database, Spool spool) {
+    /**
+     * {@code spool} must be {@linkplain Spool#isOnDisk on disk}. Without {@code mayBlockWriters}, only a page merge starts before the last
+     * chunk.
+     */
+    StreamingApply(OfficeDatabase database, Spool spool, Message.Begin begin, boolean mayBlockWriters) {
         this.database = database;
         this.spool = spool;
+        this.begin = begin;
+        this.mayBlockWriters = mayBlockWriters;
         chunkCount = spool.getChunkCount();
+        rowCount = spool.getRowCount();
     }
 
     /**
@@ -62,6 +74,7 @@ final class StreamingApply implements StoredChunks {
 
     synchronized void onChunkSpooled() {
         chunkCount = spool.getChunkCount();
+        rowCount = spool.getRowCount();
         notifyAll();
     }
 
@@ -83,8 +96,13 @@ final class StreamingApply implements StoredChunks {
         committed.join();
     }
 
+    /** Replaces {@link #runTransaction}, so that the delivery is applied when it has arrived. */
+    void skipTransaction() {
+        committed.complete(false);
+    }
+
     /** Runs on the other thread. */
-    void runTransaction(Schema schema, Message.Begin begin) {
+    void runTransaction(Schema schema) {
         try {
             database.applyDelivery(schema, begin.from(), this::getTarget, this, begin.expectedRowCount());
             committed.complete(true);
@@ -103,6 +121,19 @@ final class StreamingApply implements StoredChunks {
     @Override
     public Chunk readChunk(int index) {
         return spool.readChunk(index);
+    }
+
+    @Override
+    public synchronized boolean isEarlyMergeUseful(long mergedRowCount) {
+        return target == null
+                && Math.min(mergedRowCount, begin.expectedRowCount() - rowCount) >= MIN_EARLY_MERGE_ROW_COUNT;
+    }
+
+    @Override
+    public void awaitWriteLockPermission() {
+        if (!mayBlockWriters) {
+            awaitChunk(Integer.MAX_VALUE);
+        }
     }
 
     private synchronized Position getTarget() {

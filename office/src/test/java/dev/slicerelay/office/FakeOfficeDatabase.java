@@ -4,6 +4,7 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.ArrivingChunks;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
@@ -23,6 +24,7 @@ final class FakeOfficeDatabase implements OfficeDatabase {
     RuntimeException failure;
 
     boolean blocksLocalWriters;
+    boolean expectsPageMerge;
     int transactionCount;
     int retryCount;
     int remainingRetryStepCount;
@@ -63,12 +65,18 @@ final class FakeOfficeDatabase implements OfficeDatabase {
             Iterable<Message.Chunk> chunks,
             long expectedRowCount) {
         throwFailure();
+        ArrivingChunks.awaitWriteLockPermission(chunks);
         transactionCount++;
         List<Message.Chunk> uncommitted = new ArrayList<>();
         chunks.forEach(uncommitted::add);
         appliedChunks.addAll(uncommitted);
         schema = newSchema;
         position = to.get();
+    }
+
+    @Override
+    public boolean expectsPageMerge(long rowCount) {
+        return expectsPageMerge;
     }
 
     @Override

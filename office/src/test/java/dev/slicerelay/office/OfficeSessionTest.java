@@ -388,6 +388,39 @@ class OfficeSessionTest {
         assertThat(session.hasResumableWork()).isTrue();
     }
 
+    /** Receives the first chunk of a second delivery at an office that would merge it. */
+    private void startPageMerge() {
+        database.blocksLocalWriters = true;
+        database.expectsPageMerge = true;
+        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
+        receiveMessages(new Message.Begin(FIRST, 5, 0, 3));
+        receiveChunkEachSecond(1);
+    }
+
+    @Test
+    void pageMergeStartsDuringTheTransferAndTakesNoWriteLockBeforeItsEnd() {
+        reconnectSession();
+        startPageMerge();
+
+        await().until(() -> applyThreads.getFirst().getState() == Thread.State.WAITING);
+        assertThat(database.transactionCount).isOne();
+        receiveMessages(INSERTS, new Message.Commit(new Position(7, 11, 0)));
+        assertThat(database.transactionCount).isEqualTo(2);
+        assertThat(database.appliedChunks).hasSize(2);
+    }
+
+    @Test
+    void pageMergeWithoutAFreeTurnStartsAfterTheTransfer() {
+        reconnectSession();
+        queue.runInTurn(() -> false, () -> {
+            startPageMerge();
+            await().until(() -> !applyThreads.getFirst().isAlive());
+        });
+
+        receiveMessages(INSERTS, new Message.Commit(new Position(7, 11, 0)));
+        assertThat(database.appliedChunks).hasSize(2);
+    }
+
     @Test
     void migrationWithoutRowsWaitsForATurn() {
         reconnectSession();

@@ -112,13 +112,33 @@ public final class MachineQueue {
         runInTurn(2 * turnCount, isCancelled, action);
     }
 
+    /** Runs {@code action} only if a turn is free at once, and returns whether it did. It leaves the second half of the merges' turns to others. */
+    public boolean tryRunInTurn(Runnable action) {
+        FileChannel channel = null;
+        try {
+            channel = openFile();
+            if (!tryTakeTurn(channel, turnCount, false)) {
+                channel.close();
+                return false;
+            }
+        } catch (IOException e) {
+            LOG.debug("Continuing without a turn from {}", file, e);
+        }
+        runAndClose(channel, action);
+        return true;
+    }
+
     /** As {@link #runInTurn}, for an {@code action} that holds the write lock throughout. It can take only half of the turns. */
     public void runInLockingTurn(BooleanSupplier isCancelled, Runnable action) {
         runInTurn(Math.ceilDiv(turnCount, 2), isCancelled, action);
     }
 
     private void runInTurn(int usableCount, BooleanSupplier isCancelled, Runnable action) {
-        try (FileChannel _ = awaitTurn(usableCount, isCancelled)) {
+        runAndClose(awaitTurn(usableCount, isCancelled), action);
+    }
+
+    private void runAndClose(@Nullable FileChannel channel, Runnable action) {
+        try (channel) {
             action.run();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot close " + file, e);

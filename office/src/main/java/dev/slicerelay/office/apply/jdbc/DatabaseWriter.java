@@ -5,6 +5,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.ArrivingChunks;
 import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.RemovalRefusedException;
@@ -307,6 +308,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     /** A page merge needs no child index, whose creation would block local writers. */
     private void runDelivery(TransactionWork work, ApplyStrategy.Sql strategy, long rowCount) throws SQLException {
+        ArrivingChunks.awaitWriteLockPermission(work.chunks());
         childIndexer.createIndexes(work, storedSchema, rowCount);
         runWork(work, strategy);
     }

@@ -15,7 +15,6 @@ import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.KeySequence;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
@@ -59,15 +58,14 @@ final class ChunkConverter {
 
     private int runCount;
 
-    /** Must precede {@link TableMerge#trackValues}. Instances may share {@code batch} and {@code idleBuffers}. */
+    /** Must precede {@link TableMerge#trackValues}. Instances may share {@code batch} and {@code idleBuffers}. Only a hidden rowid needs {@code maxRowid}. */
     ChunkConverter(
             ValueCodec codec,
             Table table,
             TableMerge merge,
-            LayoutCatalog catalog,
+            long maxRowid,
             RecordBatch batch,
-            Deque<ChunkBuffers> idleBuffers)
-            throws SQLException {
+            Deque<ChunkBuffers> idleBuffers) {
         this.idleBuffers = idleBuffers;
         this.codec = codec;
         this.table = table;
@@ -93,9 +91,7 @@ final class ChunkConverter {
                 rowFields.add(FieldEncoder.forDigits(codec, column, index, layout.findRecordField(digits.name())));
             }
         }
-        arrivingRows = merge.getRows().hasHiddenRowid()
-                ? merge.resolveRowids(catalog.readMaxRowid(layout), idleBuffers)
-                : null;
+        arrivingRows = merge.getRows().hasHiddenRowid() ? merge.resolveRowids(maxRowid, idleBuffers) : null;
         int[] key = Fields.toArray(merge.getRows().getKeyFields());
         keyFields = createEncoders(key, false);
         deleteEncoder = rowidColumn >= 0

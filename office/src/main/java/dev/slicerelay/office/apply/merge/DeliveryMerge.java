@@ -7,7 +7,6 @@ import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
-import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.changelog.LoggedChange;
@@ -34,14 +33,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The merges of all tables that one delivery changes, the office's own included. Not thread-safe. */
+/** The merges of all tables that one segment of a delivery changes, the office's own included. Not thread-safe. */
 final class DeliveryMerge {
     private final Dialect dialect;
     private final Remainder remainder;
@@ -51,33 +50,45 @@ final class DeliveryMerge {
     private final ReferenceValidator validator;
     private final Map<Integer, ChunkConverter> converters = new TreeMap<>();
     private final List<TableMerge> ownTables = new ArrayList<>();
-    private final RecordBatch rowBuffer = new RecordBatch();
-    private final Deque<ChunkBuffers> idleBuffers = new ArrayDeque<>();
+    private final RecordBatch rowBuffer;
+    private final Deque<ChunkBuffers> idleBuffers;
+    /** The pages that earlier segments of the delivery have changed, or null. SQL does not see them. */
+    private final @Nullable DatabaseEditor earlierPages;
+
     private @Nullable TableMerge savedEntries;
     private long rowCount;
 
     DeliveryMerge(Dialect dialect, Remainder remainder, SortSpace space) {
+        this(dialect, remainder, space, null, null);
+    }
+
+    private DeliveryMerge(
+            Dialect dialect,
+            Remainder remainder,
+            SortSpace space,
+            @Nullable DeliveryMerge predecessor,
+            @Nullable DatabaseEditor earlierPages) {
+        this.earlierPages = earlierPages;
+        rowBuffer = predecessor == null ? new RecordBatch() : predecessor.rowBuffer;
+        idleBuffers = predecessor == null ? new ArrayDeque<>() : predecessor.idleBuffers;
         this.dialect = dialect;
         this.remainder = remainder;
         this.space = space;
         schema = remainder.getSchema();
         catalog = remainder.getCatalog();
-        validator = new ReferenceValidator(dialect.getSession(), remainder);
+        validator = new ReferenceValidator(
+                dialect.getSession(), remainder, predecessor == null ? null : predecessor.validator);
     }
 
-    Remainder getRemainder() {
-        return remainder;
+    /** Returns the merge of the next segment, after this one has been merged into {@code editor}. */
+    DeliveryMerge createSuccessor(DatabaseEditor editor) {
+        return new DeliveryMerge(dialect, remainder, space, this, editor);
     }
 
-    /** Sorts the index entries, and the rows that are not in key order. It needs no lock. */
-    void prepareChunks(Iterable<Message.Chunk> chunks, ExceptionOverlap exceptions) throws IOException, SQLException {
-        ChunkBuffers buffers = new ChunkBuffers();
-        int chunkCount = 0;
-        for (Message.Chunk chunk : chunks) {
-            int index = chunkCount++;
-            if (chunk.rowCount() == 0) {
-                continue;
-            }
+    /** Sorts the index entries of the next segment, and its rows that are not in key order. It needs no lock. */
+    void prepareChunks(ChunkSegments chunks, ExceptionOverlap exceptions) throws IOException, SQLException {
+        ChunkBuffers buffers = idleBuffers.isEmpty() ? new ChunkBuffers() : idleBuffers.pop();
+        for (Message.Chunk chunk; (chunk = chunks.pollChunk(remainder::isEmpty)) != null; ) {
             boolean isSqlTable = remainder.getPlan().findSqlReason(chunk.table()) != null;
             if (isSqlTable) {
                 remainder.addSqlRows(chunk.table(), chunk.rowCount());
@@ -102,10 +113,9 @@ final class DeliveryMerge {
             }
             rowCount += chunk.rowCount();
             addUndecidedRows(chunk, rows, exceptions);
-            ChunkRun.ChunkSource source = chunks instanceof StoredChunks stored
-                    ? target -> ChunkCodec.openChunk(schema, stored.readChunk(index), target)
-                    : target -> ChunkCodec.openChunk(schema, chunk, target);
-            getConverter(chunk.table()).convertRows(chunk.operation(), rows, source);
+            Supplier<Message.Chunk> reader = chunks.createChunkReader(chunk);
+            getConverter(chunk.table())
+                    .convertRows(chunk.operation(), rows, target -> ChunkCodec.openChunk(schema, reader.get(), target));
         }
         idleBuffers.push(buffers);
         for (ChunkConverter converter : List.copyOf(converters.values()).reversed()) {
@@ -154,7 +164,12 @@ final class DeliveryMerge {
             TableMerge merge = createMerge(
                     table, catalog.getLayout(getTableName(tableIndex)), remainder.getMergedTable(tableIndex));
             converter = new ChunkConverter(
-                    dialect.getRowStatements().getCodec(), table, merge, catalog, rowBuffer, idleBuffers);
+                    dialect.getRowStatements().getCodec(),
+                    table,
+                    merge,
+                    merge.getRows().hasHiddenRowid() ? readMaxRowid(merge.getLayout()) : 0,
+                    rowBuffer,
+                    idleBuffers);
             validator.watchTable(merge);
             converters.put(tableIndex, converter);
         }
@@ -189,7 +204,16 @@ final class DeliveryMerge {
     private TableMerge getSavedEntries() throws IOException, SQLException {
         return savedEntries != null
                 ? savedEntries
-                : addSavedEntries(catalog.readMaxRowid(catalog.getLayout(SavedValues.ENTRY_TABLE)));
+                : addSavedEntries(readMaxRowid(catalog.getLayout(SavedValues.ENTRY_TABLE)));
+    }
+
+    private long readMaxRowid(TableLayout layout) throws IOException, SQLException {
+        return earlierPages == null ? catalog.readMaxRowid(layout) : Math.max(0, findMaxRowid(earlierPages, layout));
+    }
+
+    private long findMaxRowid(DatabaseEditor editor, TableLayout layout) throws IOException {
+        return editor.openCursor(catalog.getRootPage(layout.tree()), KeyOrder.ROWID)
+                .findMaxRowid();
     }
 
     private TableMerge addSavedEntries(long maxRowid) throws IOException, SQLException {
@@ -288,19 +312,22 @@ final class DeliveryMerge {
         }
     }
 
-    /** Merges the local values among {@code changes}, and returns the roots of the b-trees in which that accounts for all of them. */
-    Set<Integer> mergeLocalChanges(DatabaseEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
-        Set<Integer> rootPages = new HashSet<>();
+    /**
+     * Merges the local values among {@code changes}, and adds to {@code rootPages} the b-trees in which that accounts for all of them. It
+     * skips the tables that are already among those.
+     */
+    void mergeLocalChanges(DatabaseEditor editor, ConcurrentChanges changes, Set<Integer> rootPages)
+            throws IOException, SQLException {
         for (Map.Entry<Integer, ChunkConverter> converter : converters.entrySet()) {
             TableLayout layout = converter.getValue().getMerge().getLayout();
+            if (rootPages.contains(catalog.getRootPage(layout.tree()))) {
+                continue;
+            }
             LocalChanges localChanges = new LocalChanges(layout, catalog, changes);
             if (localChanges.findChangedRows()) {
                 Table table = schema.getTable(converter.getKey());
                 DeliveryMerge followUp = new DeliveryMerge(dialect, remainder, space);
-                int entryRoot = catalog.getRootPage(
-                        catalog.getLayout(SavedValues.ENTRY_TABLE).tree());
-                followUp.addSavedEntries(
-                        editor.openCursor(entryRoot, KeyOrder.ROWID).findMaxRowid());
+                followUp.addSavedEntries(findMaxRowid(editor, catalog.getLayout(SavedValues.ENTRY_TABLE)));
                 TableMerge merge = followUp.createMerge(table, layout.withoutDeclineReasons(), null);
                 localChanges.mergeChangedRows(editor, merge.getLocalFields(), createLocalUpdate(table, merge));
                 followUp.mergeOwnTables(editor);
@@ -309,7 +336,6 @@ final class DeliveryMerge {
                 rootPages.add(catalog.getRootPage(tree));
             }
         }
-        return rootPages;
     }
 
     /** Returns a merge that is supplied with the key and the local columns, and treats the other replicated ones as local. */

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A complete delivery to merge.
+ * A delivery to merge. Its chunks may still be arriving.
  *
  * @param schema the local schema, which includes retired tables
  * @param pending returns the exceptions, as of the last {@code migrate}

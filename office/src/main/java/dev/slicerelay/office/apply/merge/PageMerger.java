@@ -9,7 +9,6 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.dialect.Transactions.Workload;
-import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sqlite.PageAccess;
@@ -41,6 +40,11 @@ public final class PageMerger {
     private final StateTables stateTables;
     private final PageCommitter committer;
     private boolean isRollbackFailed;
+    /** What has stopped one merge of several segments, such as a cycle of foreign keys, would probably stop the next too. */
+    private boolean hasDeclinedSplit;
+
+    private boolean isFirstAttempt;
+    private boolean isAttemptSplit;
 
     public PageMerger(Dialect dialect, StateTables stateTables) {
         this.dialect = dialect;
@@ -61,13 +65,19 @@ public final class PageMerger {
     /** No transaction may be open, and none is open afterwards. */
     public MergeOutcome mergeDelivery(MergeRequest request) throws SQLException {
         Map<Integer, String> declinedTables = new HashMap<>();
+        isFirstAttempt = true;
+        isAttemptSplit = false;
         while (true) {
             try {
                 return committer.commitEdit(
                         space -> prepareEdit(version -> prepareMerge(request, declinedTables, version, space)),
                         request.pollWrites());
             } catch (MergeDeclinedException e) {
-                if (!addDeclinedTables(request.schema(), e, declinedTables)) {
+                if (isAttemptSplit) {
+                    LOG.debug("Repeating a page merge when its delivery is complete: {}", e.getMessage());
+                    hasDeclinedSplit = true;
+                    isAttemptSplit = false;
+                } else if (!addDeclinedTables(request.schema(), e, declinedTables)) {
                     return new MergeOutcome.Declined(String.valueOf(e.getMessage()));
                 }
             }
@@ -124,6 +134,9 @@ public final class PageMerger {
     private PreparedMerge prepareMerge(
             MergeRequest request, Map<Integer, String> declinedTables, long catalogVersion, SortSpace space)
             throws IOException, SQLException {
+        boolean maySplit = isFirstAttempt && !hasDeclinedSplit && request.migrate() == null;
+        isFirstAttempt = false;
+        isAttemptSplit = false;
         request.remainderWriter().discardChanges();
         SchemaExtension extension = request.migrate() == null ? null : planExtension(request, request.migrate());
         LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);
@@ -131,13 +144,9 @@ public final class PageMerger {
                 ? new LayoutCatalog(dialect.getSession(), cached != null ? cached : dialect.readCatalog())
                 : extension.getCatalog();
         MergePlan plan = new MergePlan(dialect, request.schema(), catalog, request.chunks(), declinedTables);
-        DeliveryMerge delivery =
-                new DeliveryMerge(dialect, new Remainder(request.schema(), catalog, plan, space), space);
-        try (ExceptionOverlap exceptions =
-                new ExceptionOverlap(request.schema(), request.pending().get())) {
-            delivery.prepareChunks(request.chunks(), exceptions);
-        }
-        delivery.addLoggedChanges(request.loggedChanges());
+        SegmentedMerge delivery = new SegmentedMerge(
+                dialect, request, new Remainder(request.schema(), catalog, plan, space), space, maySplit);
+        isAttemptSplit = delivery.isSplit();
         return new PreparedMerge(request, catalogVersion, extension, delivery, space);
     }
 
@@ -160,7 +169,7 @@ public final class PageMerger {
         private final MergeRequest request;
         private final long catalogVersion;
         private final @Nullable SchemaExtension extension;
-        private final DeliveryMerge delivery;
+        private final SegmentedMerge delivery;
         private final SortSpace space;
         private long mergedRowCountDelta;
         private @Nullable OverlayEdit overlay;
@@ -171,7 +180,7 @@ public final class PageMerger {
                 MergeRequest request,
                 long catalogVersion,
                 @Nullable SchemaExtension extension,
-                DeliveryMerge delivery,
+                SegmentedMerge delivery,
                 SortSpace space) {
             this.request = request;
             this.catalogVersion = catalogVersion;
@@ -182,7 +191,7 @@ public final class PageMerger {
 
         @Override
         public long getRowCount() {
-            return delivery.getRowCount();
+            return delivery.estimateRowCount();
         }
 
         @Override
@@ -195,21 +204,23 @@ public final class PageMerger {
             }
             if (extension != null) {
                 extension.createObjects(editor, space);
-                delivery.putSingletonRow(
-                        "_slicerelay_schema", Map.of("definition", SchemaCodec.encodeSchema(request.schema())));
-                delivery.putRows(SchemaExtension.EXCEPTION_TABLE, extension.getExceptions());
+                delivery.getLastSegment()
+                        .putSingletonRow(
+                                "_slicerelay_schema", Map.of("definition", SchemaCodec.encodeSchema(request.schema())));
+                delivery.getLastSegment().putRows(SchemaExtension.EXCEPTION_TABLE, extension.getExceptions());
             }
             mergedRowCountDelta = delivery.mergeReplicatedTables(editor);
             StateTables.StoredState state = request.nextState().apply(mergedRowCountDelta);
-            delivery.putSingletonRow(
-                    "_slicerelay_state",
-                    Map.of(
-                            "epoch", state.position().epoch(),
-                            "horizon", state.position().horizon(),
-                            "created_micros", state.position().createdMicros(),
-                            "row_count", state.rowCount(),
-                            "commit_count", state.commitCount()));
-            delivery.mergeOwnTables(editor);
+            delivery.getLastSegment()
+                    .putSingletonRow(
+                            "_slicerelay_state",
+                            Map.of(
+                                    "epoch", state.position().epoch(),
+                                    "horizon", state.position().horizon(),
+                                    "created_micros", state.position().createdMicros(),
+                                    "row_count", state.rowCount(),
+                                    "commit_count", state.commitCount()));
+            delivery.getLastSegment().mergeOwnTables(editor);
             return delivery.getRemainder().isEmpty()
                     ? new MergeOutcome.Merged(state, mergedRowCountDelta, null)
                     : applyRemainder(editor);

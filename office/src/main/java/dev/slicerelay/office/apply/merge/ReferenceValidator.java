@@ -46,6 +46,7 @@ final class ReferenceValidator {
     private final LayoutCatalog catalog;
     private final Map<String, List<KeyReference>> references;
     private final Map<String, TableMerge> merges = new HashMap<>();
+    private final Set<String> earlierTables = new HashSet<>();
     private final List<Check> parentChecks = new ArrayList<>();
     private final Set<TableMerge> mergedTables = new HashSet<>();
     private final List<OpenProof> openProofs = new ArrayList<>();
@@ -60,7 +61,12 @@ final class ReferenceValidator {
 
     private record OpenProof(Check check, TreeLayout tree, ValueProof proof) {}
 
-    ReferenceValidator(SqlSession session, Remainder remainder) {
+    /** {@code predecessor} has validated the previous segment of the delivery. */
+    ReferenceValidator(SqlSession session, Remainder remainder, @Nullable ReferenceValidator predecessor) {
+        if (predecessor != null) {
+            earlierTables.addAll(predecessor.earlierTables);
+            earlierTables.addAll(predecessor.merges.keySet());
+        }
         this.session = session;
         this.remainder = remainder;
         catalog = remainder.getCatalog();
@@ -283,6 +289,10 @@ final class ReferenceValidator {
     private void scanChildren(Check check, TreeProbe parents, String filter, Object... parameters)
             throws IOException, SQLException {
         KeyReference reference = check.key().reference();
+        if (earlierTables.contains(reference.child().name())) {
+            throw new MergeDeclinedException(
+                    "SQL cannot see what an earlier segment has changed in table " + reference.child());
+        }
         List<Integer> declaredFields = catalog.getLayout(reference.parent()).findFields(reference.parentColumns());
         List<Integer> fields = requireParentTree(check).getUniqueFields();
         // The unary plus removes the child's affinity.

@@ -30,7 +30,7 @@ public final class ConcurrentWriter {
     }
 
     public static ConcurrentWriter deliverChunks(
-            TestOffice office, List<Message.Chunk> chunks, List<List<String>> batches) {
+            TestOffice office, Iterable<Message.Chunk> chunks, List<List<String>> batches) {
         return runBeside(
                 office,
                 batches,

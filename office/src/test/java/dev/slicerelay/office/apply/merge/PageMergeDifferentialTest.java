@@ -36,7 +36,8 @@ class PageMergeDifferentialTest {
             FROM sqlite_schema WHERE name NOT GLOB 'sqlite_autoindex_t[0-9]*_1'""";
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("slicerelay.mergeSeeds", 16));
+        return IntStream.range(
+                Integer.getInteger("slicerelay.firstMergeSeed", 0), Integer.getInteger("slicerelay.mergeSeeds", 16));
     }
 
     static IntStream listFewerSeeds() {
@@ -57,6 +58,12 @@ class PageMergeDifferentialTest {
     }
 
     @ParameterizedTest
+    @MethodSource("listSeeds")
+    void mergeInSegmentsStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
+        compareOffices(seed, directory, Mode.SEGMENTED);
+    }
+
+    @ParameterizedTest
     @MethodSource("listFewerSeeds")
     void mergeThroughTheWalStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
         compareOffices(seed, directory, Mode.STAGED);
@@ -71,13 +78,14 @@ class PageMergeDifferentialTest {
     private enum Mode {
         DIRECT,
         CONCURRENT,
+        SEGMENTED,
         STAGED,
         LOCKED;
 
         List<String> drawBatch(RandomLocalAdditions additions) {
             return switch (this) {
                 case DIRECT -> List.of();
-                case CONCURRENT, STAGED -> additions.drawConcurrentStatements();
+                case CONCURRENT, SEGMENTED, STAGED -> additions.drawConcurrentStatements();
                 case LOCKED -> ConcurrentWriter.CONFLICTING_STATEMENTS;
             };
         }
@@ -116,7 +124,8 @@ class PageMergeDifferentialTest {
                 while (batches.size() < 4) {
                     batches.add(mode.drawBatch(additions));
                 }
-                ConcurrentWriter writer = ConcurrentWriter.deliverChunks(merged, chunks, batches);
+                ConcurrentWriter writer = ConcurrentWriter.deliverChunks(
+                        merged, mode == Mode.SEGMENTED ? new SimulatedArrival(chunks, () -> {}) : chunks, batches);
                 reference.executeSql(writer.listExecutedStatements().toArray(String[]::new));
                 reference.deliverChunks(chunks);
 

@@ -50,6 +50,8 @@ class PowerLossTest {
         UNCACHED_BESIDE_LOCAL_WRITES,
         /** The same without I/O threads. */
         UNCACHED_AND_SATURATED_BESIDE_LOCAL_WRITES,
+        /** Each delivery has a kind, products and a label, which are merged as three segments. */
+        SEGMENTED_BESIDE_LOCAL_WRITES,
         STAGED_BESIDE_LOCAL_WRITES,
         CONVERTED_BESIDE_LOCAL_WRITES,
         /** Triggers copy the ids of products to a local table, in an overlay. Later deliveries also add tables. */
@@ -100,11 +102,20 @@ class PowerLossTest {
             if (mode == Mode.STAGED_BESIDE_LOCAL_WRITES) {
                 office.executeSql("CREATE TABLE _litestream_lock (id INTEGER)");
             }
-            for (int round = 0; round < (mode.isUncached() || mode.hasTriggers() ? 12 : 30); round++) {
+            for (int round = 0;
+                    round
+                            < (mode.isUncached() || mode.hasTriggers() || mode == Mode.SEGMENTED_BESIDE_LOCAL_WRITES
+                                    ? 12
+                                    : 30);
+                    round++) {
                 if (mode.hasTriggers()) {
                     prepareTriggeredRound(office, round);
                 }
-                office.deliverChunks(office.encodeChanges(createChanges(mode)), localWrite);
+                if (mode == Mode.SEGMENTED_BESIDE_LOCAL_WRITES) {
+                    deliverSegments(office, round, createChanges(mode), localWrite);
+                } else {
+                    office.deliverChunks(office.encodeChanges(createChanges(mode)), localWrite);
+                }
                 assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on")))
                         .isEmpty();
                 acknowledgedHorizon++;
@@ -123,7 +134,22 @@ class PowerLossTest {
             FileOperations.setSyncListener(_ -> {});
         }
         for (Image image : images) {
-            checkImage(image);
+            checkImage(image, mode);
+        }
+    }
+
+    private void deliverSegments(TestOffice office, int round, List<String> changes, Runnable localWrite) {
+        changes.add("+kind|" + round + "|tools|null");
+        changes.add("+label|" + round + "|permanent");
+        SimulatedArrival arrival = new SimulatedArrival(office.encodeChanges(changes), () -> {
+            if (round > 0) {
+                localWrite.run();
+                writeImage();
+            }
+        });
+        office.deliverChunks(arrival, localWrite);
+        if (round > 0 && office.findMergeWarning().isEmpty()) {
+            assertThat(arrival.countCommittedSegments()).isGreaterThan(1);
         }
     }
 
@@ -211,7 +237,7 @@ class PowerLossTest {
                 acknowledgedSaleCount));
     }
 
-    private void checkImage(Image image) throws SQLException {
+    private void checkImage(Image image, Mode mode) throws SQLException {
         try (TestOffice office = new TestOffice(
                 TestOffice.Engine.SQLITE, image.directory().resolve(FILE_NAME).toString())) {
             int horizon = (int) office.getDatabase().getReport().position().horizon();
@@ -220,6 +246,10 @@ class PowerLossTest {
             if (horizon > 0) {
                 assertThat(office.queryRows("SELECT id, code, name FROM product ORDER BY id"))
                         .isEqualTo(rowsByHorizon.get(horizon));
+            }
+            if (horizon > 0 && mode == Mode.SEGMENTED_BESIDE_LOCAL_WRITES) {
+                assertThat(office.queryRows("SELECT id FROM kind")).hasSize(horizon);
+                assertThat(office.queryRows("SELECT id FROM label")).hasSize(horizon);
             }
             if (!office.queryRows("PRAGMA table_info(product_copy)").isEmpty()) {
                 assertThat(office.queryRows("SELECT id FROM product_copy ORDER BY id"))
