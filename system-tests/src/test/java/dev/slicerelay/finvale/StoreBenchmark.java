@@ -253,6 +253,11 @@ public final class StoreBenchmark {
             changes.createMove(move).forEach(write -> write.accept(store));
             measurePhase("move", () -> publishBatch(store, ledger));
             measurePhase("  maintenance", () -> commitBatch(store, ledger, List.of()));
+            measurePhase("  membership log", () -> {
+                ledger.awaitLog();
+                return 0;
+            });
+            commitEmptyBatches(store, ledger);
             if (index < moves.size()) {
                 measurePhase("  plan and encode one gain", () -> {
                     String office = move.gainers().getFirst().toString();
@@ -264,7 +269,13 @@ public final class StoreBenchmark {
             checkpoint.join();
             commitBatch(store, ledger, changes.createReversal(move));
             ledger.awaitLog();
+            commitEmptyBatches(store, ledger);
         }
+    }
+
+    /** As many as a relay commits in a few seconds, which free the replaced sets. */
+    private void commitEmptyBatches(SliceStore store, Ledger ledger) {
+        IntStream.range(0, 200).forEach(_ -> commitBatch(store, ledger, List.of()));
     }
 
     private long commitBatch(SliceStore store, Ledger ledger, List<Consumer<SliceStore>> batch) {

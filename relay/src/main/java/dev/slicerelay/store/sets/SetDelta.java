@@ -17,7 +17,7 @@ public final class SetDelta {
     private static final int MAX_SEARCHED_SLOT_COUNT = 8;
 
     private final SetStore sets;
-    private final DecodedSetCache decodedSets;
+    private final SetDecoder decoder;
     private final SlotSearch search;
     private final SlotWords lostSlots = new SlotWords();
     private final SlotWords gainedSlots = new SlotWords();
@@ -34,12 +34,8 @@ public final class SetDelta {
 
     SetDelta(SetStore sets) {
         this.sets = sets;
-        decodedSets = new DecodedSetCache(sets);
+        decoder = new SetDecoder(sets);
         search = new SlotSearch(sets);
-    }
-
-    DecodedSetCache getDecodedSets() {
-        return decodedSets;
     }
 
     /** Computes {@link #getLostSlots} and {@link #getGainedSlots}. A negative id counts as empty. */
@@ -213,8 +209,8 @@ public final class SetDelta {
     private boolean decodeDifferingParts() {
         oldWords = sets.clearBitmap(oldWords);
         newWords = sets.clearBitmap(newWords);
-        oldParts.forEach((int part) -> decodedSets.addWords(part, oldWords));
-        newParts.forEach((int part) -> decodedSets.addWords(part, newWords));
+        decoder.addWords(oldParts, oldWords);
+        decoder.addWords(newParts, newWords);
         oldParts.clear();
         newParts.clear();
         for (int index = 0; index < oldWords.length; index++) {
@@ -233,7 +229,7 @@ public final class SetDelta {
         commonWords = sets.clearBitmap(commonWords);
         int firstWord = findDifferingWord(0);
         for (int index = 0; index < commonParts.size() && firstWord < oldWords.length; index++) {
-            decodedSets.addWords(commonParts.getInt(index), commonWords);
+            sets.addWords(commonParts.getInt(index), commonWords);
             firstWord = findDifferingWord(firstWord);
         }
         for (int index = firstWord; index < oldWords.length; index++) {

@@ -58,7 +58,7 @@ public final class SetIntersection {
             if (set == ALL) {
                 Arrays.fill(words, -1L);
             } else {
-                operand.addWords(set, words);
+                sets.addWords(set, words);
             }
         }
         long[] operandWords = operand.decodeInputs();

@@ -61,6 +61,9 @@ public final class SetStore implements OfficeSets {
     /** Null until a union is searched. */
     private volatile @Nullable LeafFilters leafFilters;
 
+    /** Null until sets are united. */
+    private volatile @Nullable SharedBitmaps sharedBitmaps;
+
     /** Estimates the length of {@link #retired}. */
     private long retiredCount;
 
@@ -167,6 +170,23 @@ public final class SetStore implements OfficeSets {
             leafFilters = new LeafFilters(this);
         }
         return leafFilters;
+    }
+
+    /** Returns null if the store keeps unions. The result is valid until {@link #reclaimSets}. */
+    @Nullable
+    SharedBitmaps findSharedBitmaps() {
+        SharedBitmaps bitmaps = sharedBitmaps;
+        return bitmaps != null && !bitmaps.needsReplacement() ? bitmaps : replaceSharedBitmaps();
+    }
+
+    private @Nullable SharedBitmaps replaceSharedBitmaps() {
+        if (keepsUnions()) {
+            return null;
+        }
+        // Of the arrays that concurrent workers create, the last one stays.
+        SharedBitmaps bitmaps = new SharedBitmaps(this);
+        sharedBitmaps = bitmaps;
+        return bitmaps;
     }
 
     int getMaxPartCount() {
@@ -455,13 +475,12 @@ public final class SetStore implements OfficeSets {
     }
 
     /**
-     * Frees sets without references. No horizon needs them, because a change set has no set ids. Releasing the parts of all
-     * unions that a move has replaced would delay the next batch, so each call frees a fraction of a long queue of those.
+     * Frees sets without references. No horizon needs them, because a change set has no set ids. Freeing all sets that a move has
+     * replaced would delay the next batch, so each call frees a fraction of a long queue.
      */
     public void reclaimSets() {
         reclaimCount++;
-        long maxCount =
-                keepsUnions() ? MIN_RECLAIMED_SET_COUNT + retiredCount / RECLAIMED_FRACTION_DIVISOR : Long.MAX_VALUE;
+        long maxCount = MIN_RECLAIMED_SET_COUNT + retiredCount / RECLAIMED_FRACTION_DIVISOR;
         retiredCount = Math.max(0, retiredCount - maxCount);
         for (long remaining = maxCount; remaining > 0; remaining -= Prefetcher.GROUP_SIZE) {
             drainedSets.clear();
@@ -490,6 +509,10 @@ public final class SetStore implements OfficeSets {
             appendParts(set, releasedParts);
         } else if (leafFilters != null) {
             getLeafFilters().removeFilter(set);
+        }
+        SharedBitmaps bitmaps = sharedBitmaps;
+        if (bitmaps != null) {
+            bitmaps.removeSet(set);
         }
         reclaimer.freeBlock(block, getByteCount(getDescriptor(set)));
     }

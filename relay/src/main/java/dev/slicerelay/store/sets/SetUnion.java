@@ -13,10 +13,9 @@ public final class SetUnion {
     private final SetStore sets;
     private final SetDelta delta;
     private final SetInterner interner;
-    private final DecodedSetCache decodedSets;
+    private final SetDecoder decoder;
     private final IntArrayList parts = new IntArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
-    private final int[] undecodedParts = new int[Prefetcher.GROUP_SIZE];
     private long[] words = {};
     private boolean hasWords;
     private boolean hasAllOffices;
@@ -31,7 +30,7 @@ public final class SetUnion {
         this.sets = sets;
         this.delta = delta;
         this.interner = interner;
-        decodedSets = delta.getDecodedSets();
+        decoder = new SetDecoder(sets);
     }
 
     /** Returns the buffers in which this thread computes an input that is an intersection. */
@@ -50,17 +49,10 @@ public final class SetUnion {
         return hasWords || parts.size() > 1 ? fallback : parts.isEmpty() ? EMPTY : parts.getInt(0);
     }
 
-    void addWords(int set, long[] target) {
-        decodedSets.addWords(set, target);
-    }
-
     /** Returns the members of a union that lacks the set of all offices. */
     long[] decodeInputs() {
         long[] bitmap = editWords();
-        prefetchParts();
-        for (int index = 0; index < parts.size(); index++) {
-            decodedSets.addWords(parts.getInt(index), bitmap);
-        }
+        decoder.addWords(parts, bitmap);
         return bitmap;
     }
 
@@ -124,19 +116,6 @@ public final class SetUnion {
                 ? SetInterner.prefersList(parts.size(), SetStore.getSlot(lastPart) / Long.SIZE + 1)
                 : weight <= SetStore.MAX_WEIGHT && parts.size() <= sets.getMaxPartCount();
         return listsParts ? reset(interner.internParts(parts, weight, currentSet)) : finishUnion(currentSet);
-    }
-
-    private void prefetchParts() {
-        int count = 0;
-        for (int index = 0; index < parts.size() && count < undecodedParts.length; index++) {
-            int part = parts.getInt(index);
-            if (part >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(part)) {
-                undecodedParts[count++] = part;
-            }
-        }
-        if (count > 1) {
-            sets.prefetchSets(prefetcher.startAt(undecodedParts, 0, count));
-        }
     }
 
     private int reset(int result) {

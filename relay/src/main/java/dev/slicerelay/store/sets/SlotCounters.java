@@ -34,6 +34,10 @@ final class SlotCounters {
     /** The counters that need another plane in the word at which {@link #addToWords} has stopped. */
     private long overflow;
 
+    // The buffers of replaceBitmap.
+    private long[] oldWords = {};
+    private long[] newWords = {};
+
     SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets, SetDelta delta) {
         this.delta = delta;
         this.allocator = allocator;
@@ -64,6 +68,11 @@ final class SlotCounters {
 
     /** Implements {@link SetMultisets#replaceSet}. */
     int replaceSet(int block, int removedSet, int addedSet) {
+        if (Math.min(removedSet, addedSet) >= SetStore.FIRST_STORED_SET
+                && !sets.keepsUnions()
+                && heap.getInt(block, WORD_COUNT) == sets.getWordCount()) {
+            return replaceBitmap(block, removedSet, addedSet);
+        }
         hasChangedMembers = true;
         int growth = Boolean.compare(addedSet != SetMultisets.NO_SET, removedSet != SetMultisets.NO_SET);
         if (growth != 0 && heap.addInt(block, SET_COUNT, growth) == 0) {
@@ -77,6 +86,46 @@ final class SlotCounters {
         hasChangedMembers = allGrowth != 0;
         delta.compareSets(removedSet, addedSet);
         return addToCounters(addToCounters(block, 0, delta.getLostSlots(), 0, -1), 0, delta.getGainedSlots(), 0, 0);
+    }
+
+    /** Decrements and increments the counters of a single block in one pass, whose branches do not depend on their values. */
+    private int replaceBitmap(int block, int removedSet, int addedSet) {
+        long[] removed = oldWords = sets.clearBitmap(oldWords);
+        long[] added = newWords = sets.clearBitmap(newWords);
+        sets.addWords(removedSet, removed);
+        sets.addWords(addedSet, added);
+        int planeCount = -heap.getInt(block, PLANE_COUNT);
+        int planeBytes = added.length * Long.BYTES;
+        ByteBuffer chunk = heap.editChunk(block, HEADER_BYTES + planeCount * planeBytes);
+        int firstOffset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
+        long changedMembers = 0;
+        long overflows = 0;
+        for (int index = 0; index < added.length; index++) {
+            long borrowMask = removed[index];
+            long carry = borrowMask ^ added[index];
+            long oldMembers = 0;
+            long newMembers = 0;
+            int offset = firstOffset + index * Long.BYTES;
+            for (int plane = carry == 0 ? 0 : planeCount; plane > 0; plane--, offset += planeBytes) {
+                long word = chunk.getLong(offset);
+                chunk.putLong(offset, word ^ carry);
+                oldMembers |= word;
+                newMembers |= word ^ carry;
+                carry &= word ^ borrowMask;
+            }
+            changedMembers |= oldMembers ^ (newMembers | carry);
+            overflows |= carry;
+            added[index] = carry;
+        }
+        hasChangedMembers = changedMembers != 0;
+        if (overflows == 0) {
+            return block;
+        }
+        int newBlock = resizeBlock(block, planeCount + 1, added.length);
+        for (int index = 0; index < added.length; index++) {
+            heap.setLong(newBlock, HEADER_BYTES / Long.BYTES + planeCount * added.length + index, added[index]);
+        }
+        return newBlock;
     }
 
     boolean hasChangedMembers() {
