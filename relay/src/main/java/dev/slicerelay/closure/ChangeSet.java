@@ -52,6 +52,9 @@ public final class ChangeSet {
     /** Listing the entries of all offices costs as much as reading the masks of one in this many. */
     private static final int SLOTS_PER_MASK_LISTING = 16;
 
+    /** The store's budget of native memory is up to this many times that of a ledger's batches. */
+    private static final int SPILLED_SIZE_DIVISOR = 4;
+
     private final SpillArray words;
     private final long[] descriptors;
     private final int size;
@@ -119,8 +122,11 @@ public final class ChangeSet {
         return descriptors.length / DESCRIPTOR_LENGTH;
     }
 
+    /** Returns the size on the heap, plus a fraction of the rest, which has a larger budget of its own. */
     public long getByteCount() {
-        return Long.BYTES * (words.size() + descriptors.length) + (summary == null ? 0 : summary.getByteCount());
+        long spilledSize = words.getSpilledSize();
+        return Long.BYTES * (words.size() - spilledSize + spilledSize / SPILLED_SIZE_DIVISOR + descriptors.length)
+                + (summary == null ? 0 : summary.getByteCount());
     }
 
     /** Returns the slots of the offices that the batch created or deleted. The entries do not describe their change. */
@@ -187,13 +193,16 @@ public final class ChangeSet {
 
     /** Returns the number of entries that change the office's slice. */
     public int countEntries(int slot) {
+        return countEntries(LOSSES, slot) + countEntries(GAINS, slot) + countEntries(UPDATES, slot);
+    }
+
+    int countEntries(int kind, int slot) {
         if (summary != null) {
-            return summary.countEntries(slot);
+            return summary.countEntries(kind, slot);
         }
         int count = 0;
         for (int block = 0; block < getBlockCount(); block++) {
-            count += Long.bitCount(
-                    getMask(LOSSES, block, slot) | getMask(GAINS, block, slot) | getMask(UPDATES, block, slot));
+            count += Long.bitCount(getMask(kind, block, slot));
         }
         return count;
     }

@@ -6,6 +6,7 @@ import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
+import dev.slicerelay.store.sets.SetMultisets;
 import dev.slicerelay.store.sets.SetStore;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,10 @@ final class MemoryEstimator {
     private final List<TableProfile> profiles;
     private final double officeCount;
     private final Map<LayerKey, Double> meanOfficeCounts = new HashMap<>();
+
+    /** The layers in which each row has a bitmap of its own. A parent of several such rows has counters. */
+    private final Set<LayerKey> layersWithBitmaps = new HashSet<>();
+
     private final Set<Integer> edges = new HashSet<>();
     private double byteCount;
 
@@ -123,19 +128,22 @@ final class MemoryEstimator {
             }
         }
         byteCount += (childrenByKey.isEmpty() ? setBytes : 2 * Integer.BYTES) * getRowCount(layer.table());
-        meanOfficeCounts.put(layer, Math.max(inheritedCount, addUnions(layer.table(), childrenByKey)));
+        meanOfficeCounts.put(layer, Math.max(inheritedCount, addUnions(layer, childrenByKey)));
     }
 
-    /** Adds the multisets of the rows of {@code table} and their unions, and returns the mean number of offices in a union. */
-    private double addUnions(int table, Map<Integer, LayerKey> childrenByKey) {
+    /** Adds the multisets of the rows of {@code layer} and their unions, and returns the mean number of offices in a union. */
+    private double addUnions(LayerKey layer, Map<Integer, LayerKey> childrenByKey) {
+        int table = layer.table();
         edges.addAll(childrenByKey.keySet());
         double childCount = 0;
         double memberCount = 0;
+        double bitmapCount = 0;
         for (Map.Entry<Integer, LayerKey> children : childrenByKey.entrySet()) {
             // The children that a rule selects through this key mostly have their parent's own set.
             if (!plan.needsChildLists(children.getKey())) {
                 double count = getRowCount(children.getValue().table()) / Math.max(1, getRowCount(table));
                 childCount += count;
+                bitmapCount += layersWithBitmaps.contains(children.getValue()) ? count : 0;
                 memberCount = Math.min(officeCount, memberCount + count * getMeanOfficeCount(children.getValue()));
             }
         }
@@ -144,6 +152,12 @@ final class MemoryEstimator {
             double setBytes = estimateSetBytes(memberCount);
             if (officeCount >= SetStore.MIN_UNION_SLOTS) {
                 setBytes = Math.min(setBytes, SET_HEADER_BYTES + Integer.BYTES * childCount);
+            } else if (Character.BYTES * memberCount > officeCount / Byte.SIZE / 2) {
+                layersWithBitmaps.add(layer);
+            }
+            if (bitmapCount > SetMultisets.MAX_LISTED_UNSHARED_BITMAPS) {
+                int planeCount = Long.SIZE - Long.numberOfLeadingZeros(Math.round(childCount));
+                multisetBytes = MULTISET_HEADER_BYTES + planeCount * officeCount / Byte.SIZE;
             }
             byteCount += (multisetBytes + setBytes) * getRowCount(table);
         }

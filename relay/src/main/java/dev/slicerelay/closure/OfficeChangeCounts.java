@@ -1,5 +1,6 @@
 package dev.slicerelay.closure;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -11,32 +12,15 @@ public record OfficeChangeCounts(String office, long gainedRows, long lostRows, 
         if (changes.size() < minRowCount) {
             return List.of();
         }
-        int[] totals = new int[changes.getSlotLimit()];
-        boolean hasLargeChange = false;
-        for (int slot : changes.findAffectedSlots().stream().toArray()) {
-            totals[slot] = changes.countEntries(slot);
-            hasLargeChange |= totals[slot] >= minRowCount;
-        }
-        if (!hasLargeChange) {
-            return List.of();
-        }
-        long[] gains = countRows(changes, ChangeSet.GAINS);
-        long[] losses = countRows(changes, ChangeSet.LOSSES);
+        BitSet affectedSlots = changes.findAffectedSlots();
         return slotsByOffice.entrySet().stream()
-                .filter(entry -> entry.getValue() < totals.length && totals[entry.getValue()] >= minRowCount)
-                .map(entry -> {
-                    int slot = entry.getValue();
-                    return new OfficeChangeCounts(
-                            entry.getKey(), gains[slot], losses[slot], totals[slot] - gains[slot] - losses[slot]);
-                })
+                .filter(entry ->
+                        affectedSlots.get(entry.getValue()) && changes.countEntries(entry.getValue()) >= minRowCount)
+                .map(entry -> new OfficeChangeCounts(
+                        entry.getKey(),
+                        changes.countEntries(ChangeSet.GAINS, entry.getValue()),
+                        changes.countEntries(ChangeSet.LOSSES, entry.getValue()),
+                        changes.countEntries(ChangeSet.UPDATES, entry.getValue())))
                 .toList();
-    }
-
-    private static long[] countRows(ChangeSet changes, int kind) {
-        long[] counts = new long[changes.getSlotLimit()];
-        for (int block = 0; block < changes.getBlockCount(); block++) {
-            changes.scanMasks(kind, block, (slot, mask) -> counts[slot] += Long.bitCount(mask));
-        }
-        return counts;
     }
 }

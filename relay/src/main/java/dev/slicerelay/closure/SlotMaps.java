@@ -169,7 +169,7 @@ record SlotMaps(SpillArray words, int slotLimit) {
         long sizes = words.get(map + 2);
         int slotCount = (int) (sizes >>> 32);
         long index = map + HEADER_LENGTH + (1L + getWordCount()) * (int) sizes;
-        long masks = index + getIndexLength(slotLimit, slotCount);
+        long[] masks = words.copyRange(index + getIndexLength(slotLimit, slotCount), slotCount);
         boolean hasDirectory = hasDirectory(slotLimit, slotCount);
         int directoryIndex = -1;
         int slots = 0;
@@ -181,7 +181,7 @@ record SlotMaps(SpillArray words, int slotLimit) {
                     ? directoryIndex * Integer.SIZE + Integer.numberOfTrailingZeros(slots)
                     : getListedSlot(index, rank);
             slots &= slots - 1;
-            long mask = words.get(masks + rank) & entries;
+            long mask = masks[rank] & entries;
             if (mask != 0) {
                 consumer.accept(slot, mask);
             }

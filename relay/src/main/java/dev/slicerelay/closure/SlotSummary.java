@@ -5,12 +5,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Each office's number of entries in a {@link ChangeSet}, and the <em>sections</em> of blocks in which it has a mask of each kind. An office
+ * Each office's number of entries of each kind in a {@link ChangeSet}, and the <em>sections</em> of blocks in which it has a mask of each kind. An office
  * that a move does not concern therefore reads none of the move's masks. Immutable after construction.
  */
 final class SlotSummary {
     private static final int SECTION_BLOCK_COUNT = 128;
 
+    /** By slot and kind of mask. */
     private final int[] entryCounts;
 
     /** By section and kind of mask. */
@@ -18,10 +19,10 @@ final class SlotSummary {
 
     SlotSummary(SlotMaps maps, long[] descriptors, int size, WorkerPool workers) {
         int sectionLength = SECTION_BLOCK_COUNT * ChangeSet.BLOCK_SIZE;
-        entryCounts = new int[maps.slotLimit()];
+        entryCounts = new int[maps.slotLimit() * ChangeSet.MAP_COUNT];
         sectionSlots = new BitSet[Math.ceilDiv(size, sectionLength) * ChangeSet.MAP_COUNT];
         workers.processRanges(size, sectionLength, (_, start, end) -> {
-            int[] counts = new int[maps.slotLimit()];
+            int[] counts = new int[entryCounts.length];
             for (int kind = 0; kind < ChangeSet.MAP_COUNT; kind++) {
                 sectionSlots[start / sectionLength * ChangeSet.MAP_COUNT + kind] = countEntries(
                         maps,
@@ -32,7 +33,9 @@ final class SlotSummary {
                         counts);
             }
             synchronized (entryCounts) {
-                Arrays.setAll(entryCounts, slot -> entryCounts[slot] + counts[slot]);
+                for (int index = 0; index < counts.length; index++) {
+                    entryCounts[index] += counts[index];
+                }
             }
         });
     }
@@ -40,7 +43,6 @@ final class SlotSummary {
     /** Returns the slots that have entries. It reads a map that consecutive blocks share only once. */
     private static BitSet countEntries(
             SlotMaps maps, long[] descriptors, int kind, int fromBlock, int toBlock, int[] counts) {
-        int[] oldCounts = counts.clone();
         int block = fromBlock;
         while (block < toBlock) {
             long map = descriptors[block * ChangeSet.DESCRIPTOR_LENGTH + kind];
@@ -49,17 +51,21 @@ final class SlotSummary {
                 block++;
             }
             int blockCount = block - firstBlock;
-            maps.scanMasks(map, -1L, (slot, mask) -> counts[slot] += blockCount * Long.bitCount(mask));
+            maps.scanMasks(
+                    map,
+                    -1L,
+                    (slot, mask) -> counts[slot * ChangeSet.MAP_COUNT + kind] += blockCount * Long.bitCount(mask));
         }
-        long[] slots = new long[Math.ceilDiv(counts.length, Long.SIZE)];
-        for (int slot = 0; slot < counts.length; slot++) {
-            slots[slot / Long.SIZE] |= (long) Integer.signum(counts[slot] - oldCounts[slot]) << slot;
+        long[] slots = new long[Math.ceilDiv(maps.slotLimit(), Long.SIZE)];
+        for (int slot = 0; slot < maps.slotLimit(); slot++) {
+            slots[slot / Long.SIZE] |= (long) Integer.signum(counts[slot * ChangeSet.MAP_COUNT + kind]) << slot;
         }
         return BitSet.valueOf(slots);
     }
 
-    int countEntries(int slot) {
-        return slot >= 0 && slot < entryCounts.length ? entryCounts[slot] : 0;
+    int countEntries(int kind, int slot) {
+        int index = slot * ChangeSet.MAP_COUNT + kind;
+        return slot >= 0 && index < entryCounts.length ? entryCounts[index] : 0;
     }
 
     /** Returns false only if the office's mask of {@code kind} is empty in {@code block}. */

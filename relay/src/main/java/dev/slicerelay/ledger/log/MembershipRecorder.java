@@ -6,14 +6,11 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.store.rows.RowImages;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -29,7 +26,7 @@ public final class MembershipRecorder {
     private static final int MAX_ROW_COUNT = (1 << 16) - ChangeSet.BLOCK_SIZE;
 
     private static final int MAX_SPLIT_ROW_COUNT = 256;
-    private static final long MAX_MASK_WORDS = 1 << 21;
+    private static final int MAX_MASK_COUNT = 1 << 20;
     private static final int MAX_KEY_BYTES = 2 << 20;
     private static final byte[] NO_KEY = {};
 
@@ -40,10 +37,8 @@ public final class MembershipRecorder {
 
     private final List<LoggedRows.MovedRow> rows = new ArrayList<>();
 
-    /** Each mask is sparse: the index of each non-zero word, followed by that word. */
-    private final Int2ObjectOpenHashMap<LongArrayList> masksBySlot = new Int2ObjectOpenHashMap<>();
+    private final MoveMasks masks = new MoveMasks();
 
-    private long maskWordCount;
     private int table = Slices.NOT_FOUND;
     private int tableId;
     private long keyBytes;
@@ -102,7 +97,7 @@ public final class MembershipRecorder {
             addedEntries |= 1L << bit;
         }
         extendMasks(block, addedEntries);
-        if (rows.size() > MAX_ROW_COUNT || keyBytes > MAX_KEY_BYTES || maskWordCount > MAX_MASK_WORDS) {
+        if (rows.size() > MAX_ROW_COUNT || keyBytes > MAX_KEY_BYTES || masks.size() > MAX_MASK_COUNT) {
             flushGroup(horizon);
         }
     }
@@ -134,72 +129,28 @@ public final class MembershipRecorder {
             return;
         }
         int firstRank = rows.size() - Long.bitCount(entries);
-        int word = firstRank / Long.SIZE;
-        ChangeSet.MaskConsumer consumer = (slot, blockMask) -> {
-            long bits = Long.compress(blockMask, entries);
-            LongArrayList mask = masksBySlot.computeIfAbsent(slot, _ -> new LongArrayList(2));
-            addWord(mask, word, bits << firstRank);
-            addWord(mask, word + 1, bits >>> 1 >>> ~firstRank);
-        };
+        ChangeSet.MaskConsumer consumer =
+                (slot, blockMask) -> masks.addMask(slot, firstRank, Long.compress(blockMask, entries));
         changes.scanMoves(block, entries & ~reinsertedEntries, consumer);
         if ((entries & reinsertedEntries) != 0) {
             changes.scanMasks(ChangeSet.Side.BEFORE, block, entries & reinsertedEntries, consumer);
         }
     }
 
-    /** {@code wordIndex} is at most one less than the index of the mask's last word. */
-    private void addWord(LongArrayList mask, int wordIndex, long bits) {
-        if (bits == 0) {
-            return;
-        }
-        int end = !mask.isEmpty() && mask.getLong(mask.size() - 2) > wordIndex ? mask.size() - 2 : mask.size();
-        if (end > 0 && mask.getLong(end - 2) == wordIndex) {
-            mask.set(end - 1, mask.getLong(end - 1) | bits);
-        } else {
-            mask.add(end, wordIndex);
-            mask.add(end + 1, bits);
-            maskWordCount++;
-        }
-    }
-
-    private static RoaringBitmap toRanks(LongArrayList mask) {
-        int wordCount = (int) mask.getLong(mask.size() - 2) + 1;
-        if (mask.size() >= wordCount) {
-            long[] words = new long[wordCount];
-            for (int index = 0; index < mask.size(); index += 2) {
-                words[(int) mask.getLong(index)] = mask.getLong(index + 1);
-            }
-            return BitSetUtil.bitmapOf(words);
-        }
-        RoaringBitmap ranks = new RoaringBitmap();
-        for (int index = 0; index < mask.size(); index += 2) {
-            for (long bits = mask.getLong(index + 1); bits != 0; bits &= bits - 1) {
-                ranks.add((int) mask.getLong(index) * Long.SIZE + Long.numberOfTrailingZeros(bits));
-            }
-        }
-        return ranks;
-    }
-
     private void flushGroup(long horizon) {
-        Map<LongArrayList, RoaringBitmap> officesByMask = new LinkedHashMap<>();
-        masksBySlot.forEach((slot, mask) ->
-                officesByMask.computeIfAbsent(mask, _ -> new RoaringBitmap()).add(slot));
         if (rows.size() > MAX_SPLIT_ROW_COUNT) {
-            appendSelections(horizon, officesByMask);
+            appendSelections(horizon);
         } else {
-            appendSplitRows(horizon, officesByMask);
+            appendSplitRows(horizon);
         }
         rows.clear();
-        masksBySlot.clear();
-        maskWordCount = 0;
         keyBytes = 0;
     }
 
-    private void appendSelections(long horizon, Map<LongArrayList, RoaringBitmap> officesByMask) {
+    private void appendSelections(long horizon) {
         SegmentBuffer buffer = log.prepareBuffer();
         LoggedRows logged = LoggedRows.encodeRows(tableId, rows).mapValues(buffer::storeValue);
-        officesByMask.forEach((mask, offices) -> {
-            RoaringBitmap ranks = toRanks(mask);
+        masks.drainSelections((ranks, offices) -> {
             LogValue selection = ranks.getCardinality() == rows.size()
                     ? null
                     : buffer.storeValue(new LogValue.Inline(IntSetCodec.encodeSet(ranks)));
@@ -208,10 +159,10 @@ public final class MembershipRecorder {
         });
     }
 
-    private void appendSplitRows(long horizon, Map<LongArrayList, RoaringBitmap> officesByMask) {
+    private void appendSplitRows(long horizon) {
         RoaringBitmap[] officesByRank = new RoaringBitmap[rows.size()];
         Arrays.setAll(officesByRank, _ -> new RoaringBitmap());
-        officesByMask.forEach((mask, offices) -> toRanks(mask).forEach((int rank) -> officesByRank[rank].or(offices)));
+        masks.drainSelections((ranks, offices) -> ranks.forEach((int rank) -> officesByRank[rank].or(offices)));
         Map<OfficeSet, List<LoggedRows.MovedRow>> rowsByOffices = new LinkedHashMap<>();
         for (int rank = 0; rank < officesByRank.length; rank++) {
             rowsByOffices

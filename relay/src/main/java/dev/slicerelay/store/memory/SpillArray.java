@@ -87,6 +87,16 @@ public final class SpillArray implements AutoCloseable {
             }
         }
 
+        void readValues(long index, long[] target, int start, int count) {
+            if (isInMemory()) {
+                MemorySegment.copy(segment, JAVA_LONG, (index & (PART_LENGTH - 1)) * Long.BYTES, target, start, count);
+                return;
+            }
+            for (int offset = 0; offset < count; offset++) {
+                target[start + offset] = get(index + offset);
+            }
+        }
+
         long get(long index) {
             long element = index & (PART_LENGTH - 1);
             if (isInMemory()) {
@@ -114,6 +124,11 @@ public final class SpillArray implements AutoCloseable {
 
     public long size() {
         return size;
+    }
+
+    /** Returns the number of elements that are in parts. */
+    public long getSpilledSize() {
+        return Math.max(0, size - HEAP_LENGTH);
     }
 
     /** Returns whether the array has parts, which only {@link #close} frees. */
@@ -205,6 +220,23 @@ public final class SpillArray implements AutoCloseable {
             return pages[(int) index >> PAGE_SHIFT][(int) index & (PAGE_LENGTH - 1)];
         }
         return parts[getPartIndex(index)].get(index);
+    }
+
+    /** Returns {@code count} elements from {@code fromIndex} on. */
+    public long[] copyRange(long fromIndex, int count) {
+        long[] values = new long[count];
+        for (int copiedCount = 0; copiedCount < count; ) {
+            long index = fromIndex + copiedCount;
+            int offset = (int) index & (PAGE_LENGTH - 1);
+            int length = Math.min(count - copiedCount, PAGE_LENGTH - offset);
+            if (index < HEAP_LENGTH) {
+                System.arraycopy(pages[(int) index >> PAGE_SHIFT], offset, values, copiedCount, length);
+            } else {
+                parts[getPartIndex(index)].readValues(index, values, copiedCount, length);
+            }
+            copiedCount += length;
+        }
+        return values;
     }
 
     private MemorySegment mapFile(Arena fileArena) {

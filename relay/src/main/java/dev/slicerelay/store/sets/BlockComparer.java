@@ -17,7 +17,8 @@ import java.util.Arrays;
  * then passes its two masks to its members once for the whole block. The steps are:
  *
  * <ol>
- *   <li>The parts that only the old or only the new set of an entry has are expanded. Their equal parts become common ones.
+ *   <li>The parts that only the old or only the new set of an entry has are expanded. Their equal parts become common ones. Two versions
+ *       of one union are expanded together, by merging their sorted parts.
  *   <li>The <em>candidates</em> are the slots in which the remaining leaves differ. No other slot can be lost or gained.
  *   <li>The common parts are expanded, and each leaf passes its masks to its members among the candidates.
  * </ol>
@@ -31,6 +32,9 @@ public final class BlockComparer {
 
     /** Up to this many candidates that are not listed slots may be looked up in each leaf. */
     private static final int MAX_PROBED_SLOT_COUNT = 128;
+
+    /** Searching for the two versions of each part takes quadratic time. */
+    private static final int MAX_PAIRED_PART_COUNT = 16;
 
     private static final int PREFETCHED_LINE_COUNT = 3;
 
@@ -46,7 +50,12 @@ public final class BlockComparer {
 
     private final LongArrayList commonMasks = new LongArrayList();
 
-    /** The next level of the first step. Each set has two elements of {@link #differingMasks}. */
+    /** Stored sets that are probably an old and a new version of one set. Each two have one element of {@link #pairMasks}. */
+    private final IntArrayList pairs = new IntArrayList();
+
+    private final LongArrayList pairMasks = new LongArrayList();
+
+    /** The next level of the first step, after all {@link #pairs}. Each set has two elements of {@link #differingMasks}. */
     private final IntArrayList differingSets = new IntArrayList();
 
     private final LongArrayList differingMasks = new LongArrayList();
@@ -64,6 +73,8 @@ public final class BlockComparer {
     private long[] keptMasks = {};
 
     private int[] parts = {};
+    private int[] oldParts = {};
+    private int[] newParts = {};
     private long[] leafCandidates = {};
     private long[] candidates = {};
     private long[] oldWords = {};
@@ -102,8 +113,14 @@ public final class BlockComparer {
         if (!hasPairs) {
             startBlock();
         }
-        addDifferingPart(oldSet, mask, 0);
-        addDifferingPart(newSet, 0, mask);
+        if (Math.min(oldSet, newSet) >= FIRST_STORED_SET) {
+            pairs.add(oldSet);
+            pairs.add(newSet);
+            pairMasks.add(mask);
+        } else {
+            addDifferingPart(oldSet, mask, 0);
+            addDifferingPart(newSet, 0, mask);
+        }
     }
 
     private void startBlock() {
@@ -116,11 +133,14 @@ public final class BlockComparer {
             newMasks = new long[slotLimit];
             keptMasks = new long[slotLimit];
             parts = new int[sets.getMaxPartCount()];
+            oldParts = new int[parts.length];
+            newParts = new int[parts.length];
         }
     }
 
     /** Computes {@link #getLosses} and {@link #getGains}. */
     public void finishBlock() {
+        expandPairs();
         while (!differingSets.isEmpty()) {
             expandDifferingSets();
         }
@@ -139,6 +159,7 @@ public final class BlockComparer {
             singletonMasks[2 * singletonSlots.getInt(index) + 1] = 0;
         }
         singletonSlots.clear();
+        Arrays.fill(keptMasks, 0);
         hasPairs = false;
     }
 
@@ -148,6 +169,71 @@ public final class BlockComparer {
 
     public SlotMasks getGains() {
         return gains;
+    }
+
+    private void expandPairs() {
+        for (int start = 0; start < pairs.size(); ) {
+            int end = Math.min(pairs.size(), start + Prefetcher.GROUP_SIZE);
+            prefetchSets(pairs.elements(), start, end);
+            for (; start < end; start += 2) {
+                expandPair(pairs.getInt(start), pairs.getInt(start + 1), pairMasks.getLong(start / 2));
+            }
+        }
+        pairs.clear();
+        pairMasks.clear();
+    }
+
+    private void expandPair(int oldSet, int newSet, long mask) {
+        int oldCount = sets.copyParts(oldSet, oldParts);
+        int newCount = sets.copyParts(newSet, newParts);
+        if (oldCount == 0 || newCount == 0) {
+            addDifferingPart(oldSet, mask, 0);
+            addDifferingPart(newSet, 0, mask);
+            return;
+        }
+        int commonCount = 0;
+        int lostCount = 0;
+        int gainedCount = 0;
+        for (int oldRank = 0, newRank = 0; oldRank < oldCount || newRank < newCount; ) {
+            int oldPart = oldRank < oldCount ? oldParts[oldRank] : Integer.MAX_VALUE;
+            int newPart = newRank < newCount ? newParts[newRank] : Integer.MAX_VALUE;
+            if (oldPart == newPart) {
+                parts[commonCount++] = oldParts[oldRank++];
+                newRank++;
+            } else if (oldPart < newPart) {
+                oldParts[lostCount++] = oldParts[oldRank++];
+            } else {
+                newParts[gainedCount++] = newParts[newRank++];
+            }
+        }
+        addCommonParts(commonCount, mask);
+        pairParts(lostCount, gainedCount, mask);
+    }
+
+    /**
+     * Queues the first elements of {@link #oldParts} and {@link #newParts}. Two versions of a union mostly have the same numbers of parts and of
+     * leaves. A wrong pair costs only time, because its equal leaves still meet in the first step.
+     */
+    private void pairParts(int lostCount, int gainedCount, long mask) {
+        int unpairedCount = gainedCount;
+        for (int lost = 0; lost < lostCount; lost++) {
+            int oldPart = oldParts[lost];
+            int gained = gainedCount > MAX_PAIRED_PART_COUNT ? unpairedCount : 0;
+            while (gained < unpairedCount
+                    && lostCount + gainedCount > 2
+                    && !sets.hasEqualShape(oldPart, newParts[gained])) {
+                gained++;
+            }
+            if (gained < unpairedCount) {
+                addPair(mask, oldPart, newParts[gained]);
+                newParts[gained] = newParts[--unpairedCount];
+            } else {
+                addDifferingPart(oldPart, mask, 0);
+            }
+        }
+        for (int gained = 0; gained < unpairedCount; gained++) {
+            addDifferingPart(newParts[gained], 0, mask);
+        }
     }
 
     private void addDifferingPart(int set, long oldMask, long newMask) {
@@ -238,7 +324,6 @@ public final class BlockComparer {
                 int slot = index * Long.SIZE + Long.numberOfTrailingZeros(word);
                 oldMasks[slot] = singletonMasks[2 * slot];
                 newMasks[slot] = singletonMasks[2 * slot + 1];
-                keptMasks[slot] = 0;
             }
         }
     }
@@ -293,6 +378,11 @@ public final class BlockComparer {
         if (partCount == 0) {
             leaves.addLeaf(set, mask, mask);
         }
+        addCommonParts(partCount, mask);
+    }
+
+    /** Adds the first {@code partCount} of {@link #parts}, which ascend, to the old and the new sets of the entries in {@code mask}. */
+    private void addCommonParts(int partCount, long mask) {
         int rank = 0;
         for (; rank < partCount && parts[rank] < FIRST_STORED_SET; rank++) {
             keptMasks[SetStore.getSlot(parts[rank])] |= mask;

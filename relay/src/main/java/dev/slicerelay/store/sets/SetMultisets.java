@@ -31,7 +31,7 @@ public final class SetMultisets {
     private static final int MAX_LISTED_STORED_SETS = 40;
 
     /** Shared sets stay cached. The counters of more bitmaps than this that are not shared are smaller than those bitmaps, and are read faster. */
-    private static final int MAX_LISTED_UNSHARED_BITMAPS = 4;
+    public static final int MAX_LISTED_UNSHARED_BITMAPS = 4;
 
     private final SetStore sets;
     private final int workerIndex;

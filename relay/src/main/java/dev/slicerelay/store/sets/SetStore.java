@@ -142,6 +142,11 @@ public final class SetStore implements OfficeSets {
         return getWeight(set) > 1;
     }
 
+    /** Returns whether two sets are stored, and have the same form, length and weight. */
+    boolean hasEqualShape(int set, int otherSet) {
+        return Math.min(set, otherSet) >= FIRST_STORED_SET && getDescriptor(set) == getDescriptor(otherSet);
+    }
+
     boolean isBitmap(int storedSet) {
         return (getDescriptor(storedSet) & FORM_MASK) == BITMAP;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,6 +35,10 @@ class SpillArrayTest {
                                                     : value))
                             .findFirst())
                     .isEmpty();
+            assertThat(Arrays.mismatch(
+                            array.copyRange(3, 6_999_997),
+                            LongStream.range(3, 7_000_000).map(array::get).toArray()))
+                    .isEqualTo(-1);
         }
         assertThat(budget.get()).isEqualTo(budgetBytes);
     }

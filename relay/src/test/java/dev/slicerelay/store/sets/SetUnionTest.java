@@ -178,6 +178,30 @@ class SetUnionTest {
         assertThat(memory.getAllocatedBytes()).isLessThan(2 * allocatedBytes);
     }
 
+    /** The versions reuse each other's ids, and outnumber the capacity of {@link SharedBitmaps}. */
+    @Test
+    void unionHasThePresentMembersOfSharedSets() {
+        sets.setSlotLimit(1500);
+        int unchanged = createSet(1400, 1500);
+        for (int version = 0; version < 10_000; version++) {
+            int firstSlot = version % 1000;
+            int changed = createSet(firstSlot, firstSlot + 300);
+            IntStream.range(0, 4).forEach(_ -> sets.retainSet(changed));
+            for (int repetition = 0; repetition < 2; repetition++) {
+                int result = createUnion(unchanged, changed);
+                long[] words = new long[sets.getWordCount()];
+                sets.copyWords(result, words);
+                BitSet expected = new BitSet();
+                expected.set(1400, 1500);
+                expected.set(firstSlot, firstSlot + 300);
+                assertThat(BitSet.valueOf(words)).isEqualTo(expected);
+                sets.releaseSet(result);
+            }
+            IntStream.range(0, 5).forEach(_ -> sets.releaseSet(changed));
+            sets.reclaimSets();
+        }
+    }
+
     private int createSet(int fromSlot, int toSlot) {
         long[] words = union.editWords();
         IntStream.range(fromSlot, toSlot).forEach(slot -> words[slot / Long.SIZE] |= 1L << slot);
