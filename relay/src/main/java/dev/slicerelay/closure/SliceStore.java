@@ -371,6 +371,11 @@ public final class SliceStore extends TableStore {
     }
 
     @Override
+    public int getSelectedSet(int table, int row) {
+        return graph.getActive().selectedLayers().get(table).getSet(row);
+    }
+
+    @Override
     public int findOfficeSlot(String officeId) {
         return offices.findSlot(officeId);
     }

@@ -71,6 +71,11 @@ public interface Slices {
     /** Returns the set of offices for which the row is selected or referenced. */
     int getSet(int table, int row);
 
+    /** Returns the set of offices for which the row is selected. An edge's store does not know it. */
+    default int getSelectedSet(int table, int row) {
+        throw new UnsupportedOperationException("this store has no rules");
+    }
+
     /**
      * Visits in ascending order the rows with ids in [fromRow, toRow) whose set contains {@code slot}. It skips most rows
      * whose version is from {@code changedAfter} or earlier, and none that is later.

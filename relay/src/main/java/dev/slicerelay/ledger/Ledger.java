@@ -545,15 +545,31 @@ public final class Ledger {
         return current.undoBatches(pin.getBatch(), head, tableId, slot);
     }
 
-    /** Returns whether the row that has {@code key} at the head was inserted after {@code horizon}. */
-    public boolean isRowNewer(int table, byte[] key, long horizon) {
+    /** Returns whether, at the head, the row is in the office's slice, or with {@code needsSelection} is selected for it. */
+    public boolean holdsRow(String officeId, int table, byte[] key, boolean needsSelection) {
+        readLock.lock();
+        try {
+            int slot = slices.findOfficeSlot(officeId);
+            int row = slices.findRow(table, key);
+            return slot != Slices.NOT_FOUND
+                    && row != Slices.NOT_FOUND
+                    && slices.getSets().containsOffice(slices.getSet(table, row), slot)
+                    && (!needsSelection || slices.getSets().containsOffice(slices.getSelectedSet(table, row), slot));
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    /** Returns whether the row that has {@code key} at the head was inserted after {@code horizon}, or nothing if no row has it. */
+    public Optional<Boolean> isRowNewer(int table, byte[] key, long horizon) {
         readLock.lock();
         try {
             int row = slices.findRow(table, key);
             long address = row == Slices.NOT_FOUND ? RowImages.ABSENT : slices.getAddress(table, row);
-            return address != RowImages.ABSENT
-                    && images.mayHaveChangedAfter(address, horizon)
-                    && images.getCreatedHorizon(address) > horizon;
+            return address == RowImages.ABSENT
+                    ? Optional.empty()
+                    : Optional.of(images.mayHaveChangedAfter(address, horizon)
+                            && images.getCreatedHorizon(address) > horizon);
         } finally {
             readLock.unlock();
         }

@@ -136,7 +136,9 @@ public record WriteRules(
      * @param columnIds the referencing columns, in the order of {@code parentColumns}
      * @param inputColumnIds the columns whose values decide what a row references
      * @param needsSelection whether the parent must be selected, and not merely in the slice
-     * @param keyQuery takes the text of each referenced value as a JDBC parameter, and returns that of each of the parent's key columns
+     * @param boundedTests imply {@code tests}, but read only the first children of a row; null if {@code tests} read none
+     * @param parentQuery takes a text array of values for each column as a JDBC parameter. For each index that names a row, it returns that
+     *     index from 1, the texts of the row's key, and its {@code xmin}.
      */
     public record WrittenReference(
             String description,
@@ -148,7 +150,8 @@ public record WriteRules(
             List<Integer> parentKeyColumnIds,
             boolean needsSelection,
             ReferenceTests tests,
-            String keyQuery) {
+            @Nullable ReferenceTests boundedTests,
+            String parentQuery) {
         /** Returns whether {@code column}, the one with {@code index}, cannot round a value that equals a parent's to another's. */
         public boolean isStoredExactly(int index, WritableColumn column) {
             return column.column.kind() == ValueKind.INTEGER

@@ -1,6 +1,7 @@
 package dev.slicerelay.writes;
 
 import dev.slicerelay.model.OfficeWrite;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,9 @@ final class Attempt {
     final @Nullable RejectedWrite retried;
 
     final Set<Integer> disprovenOperations = new HashSet<>();
+
+    /** What the plan relies on. */
+    final List<Proof> proofs = new ArrayList<>();
 
     /** Its key in the log, which changes if its id turns out to be reused. */
     UUID key;

@@ -5,8 +5,9 @@ import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.WriteRules.WrittenReference;
 import dev.slicerelay.source.Source;
-import dev.slicerelay.source.Sql;
-import dev.slicerelay.writes.ReferenceProver.Proof;
+import dev.slicerelay.source.StatementPipeline;
+import dev.slicerelay.writes.ReferenceProver.Test;
+import dev.slicerelay.writes.ReferenceProver.Verdict;
 import dev.slicerelay.writes.SliceHistory.Answer;
 import dev.slicerelay.writes.SliceHistory.Question;
 import java.sql.Connection;
@@ -14,20 +15,37 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Plans writes before their transaction begins, because the ledger may take long. Not thread-safe. */
 final class AttemptPlanner {
     private final Connection connection;
     private final SourceRules rules;
     private final SliceHistory history;
+    private final ProofVerifier verifier;
     private final Map<Long, NameScope> scopes = new HashMap<>();
+
+    /** Where the ledger was before the last planning. */
+    private Position head = Position.NONE;
+
+    /**
+     * What the planning of one write may use.
+     *
+     * @param hasLedger whether the ledger can know the office at the write's position
+     * @param refusalNanos when the source refused this write provisionally; null for a first attempt, which searches nothing
+     * @param acceptsProofs false if the ledger lacks the present version of a row that the write names
+     */
+    private record Means(
+            Attempt attempt, boolean hasLedger, @Nullable Long refusalNanos, boolean acceptsProofs) {}
 
     AttemptPlanner(Connection connection, SourceRules rules, SliceHistory history) {
         this.connection = connection;
         this.rules = rules;
         this.history = history;
+        verifier = new ProofVerifier(connection, history);
     }
 
     NameScope getScope(long namesId) {
@@ -39,7 +57,38 @@ final class AttemptPlanner {
         return !position.equals(Position.NONE) && !rules.history().containsPosition(position);
     }
 
-    void planAttempt(Attempt attempt, long firstHorizon, boolean searchesLedger) throws SQLException {
+    void planBatches(List<DeviceBatch> batches) throws SQLException {
+        head = history.getHead();
+        for (DeviceBatch batch : batches) {
+            for (Attempt attempt : batch.attempts) {
+                planAttempt(batch, attempt, true);
+            }
+        }
+        if (verifier.isLedgerLagging()) {
+            // One proof that needs a wait would make the whole transaction fail.
+            Set<Proof> unsettled = verifier.findUnsettledProofs(
+                    batches.stream()
+                            .flatMap(batch -> batch.attempts.stream())
+                            .flatMap(attempt -> attempt.proofs.stream())
+                            .toList(),
+                    head);
+            for (DeviceBatch batch : batches) {
+                for (Attempt attempt : batch.attempts) {
+                    if (attempt.proofs.stream().anyMatch(unsettled::contains)) {
+                        planAttempt(batch, attempt, false);
+                    }
+                }
+            }
+        }
+    }
+
+    /** See {@link ProofVerifier#findInvalidProofs}. {@code proofs} are from the last planning. */
+    Set<Proof> findInvalidProofs(List<Proof> proofs, Predicate<Proof> mayBeReusedHere) throws SQLException {
+        return verifier.findInvalidProofs(proofs, head, mayBeReusedHere);
+    }
+
+    private void planAttempt(DeviceBatch batch, Attempt attempt, boolean acceptsProofs) throws SQLException {
+        attempt.proofs.clear();
         OfficeWrite write = attempt.write;
         try {
             if (write.isOversized()) {
@@ -49,14 +98,18 @@ final class AttemptPlanner {
                                 + OfficeWrite.MAX_OPERATIONS_BYTES);
             }
             boolean isLost = isLost(write.position());
-            boolean hasLedger = !isLost && write.position().horizon() >= firstHorizon;
+            Means means = new Means(
+                    attempt,
+                    !isLost && write.position().horizon() >= batch.firstHorizon,
+                    attempt.equals(batch.attempts.getFirst()) ? batch.refusalNanos : null,
+                    acceptsProofs);
             attempt.plan = WritePlanner.planWrite(
                     OperationParser.parseOperations(write.operations()),
                     new WritePlanner.Context(
                             attempt.device.officeId(),
                             getScope(write.namesId()),
-                            (operation, reference, values) -> proveReference(
-                                    attempt, operation, reference, hasLedger ? values : List.of(), searchesLedger),
+                            (operation, reference, values, isInsert) ->
+                                    proveReference(means, operation, new Parent(attempt, reference, values), isInsert),
                             isLost,
                             attempt.isWaived(Cause.DROPPED_COLUMN),
                             attempt.isWaived(Cause.UNPROVEN_REFERENCE)));
@@ -70,68 +123,140 @@ final class AttemptPlanner {
         }
     }
 
-    private Proof proveReference(
-            Attempt attempt, int operation, WrittenReference reference, List<String> values, boolean maySearch) {
+    private Verdict proveReference(Means means, int operation, Parent parent, boolean isInsert) {
+        Attempt attempt = means.attempt;
         if (attempt.retried != null) {
-            if (attempt.retried.disprovenOperations().contains(operation)) {
-                return Proof.DISPROVEN;
-            }
-            return attempt.isWaived(Cause.UNPROVEN_REFERENCE) ? Proof.PROVEN : Proof.UNKNOWN;
+            boolean isConclusive =
+                    !isInsert || attempt.retried.disprovenOperations().contains(operation);
+            return new Verdict(
+                    !isConclusive && attempt.isWaived(Cause.UNPROVEN_REFERENCE) ? Test.NONE : Test.COMPLETE,
+                    isConclusive);
         }
-        Answer answer = values.isEmpty() ? Answer.UNKNOWN : askLedger(attempt, reference, values, maySearch);
-        if (answer == Answer.NO) {
+        Answer past = isInsert ? askAtPosition(means, parent) : Answer.NO;
+        if (isInsert && past == Answer.NO) {
             attempt.disprovenOperations.add(operation);
         }
-        return switch (answer) {
-            case YES -> Proof.PROVEN;
-            case NO -> Proof.DISPROVEN;
-            case UNKNOWN -> Proof.UNKNOWN;
-            case LATER -> Proof.DEFERRED;
-        };
+        Test test;
+        if (past == Answer.YES) {
+            test = acceptProof(means, parent, false);
+        } else if (!parent.readsChildren()) {
+            test = past == Answer.LATER ? Test.PROVISIONAL : Test.COMPLETE;
+        } else {
+            test = askAtHead(means, parent, past == Answer.LATER);
+        }
+        return new Verdict(test, past == Answer.NO);
     }
 
-    private Answer askLedger(Attempt attempt, WrittenReference reference, List<String> values, boolean maySearch) {
-        List<Integer> columnIds =
-                reference.parentColumns().stream().map(Column::id).toList();
-        Answer answer = history.findAnswer(createQuestion(attempt, reference, columnIds, values), maySearch);
-        if (!maySearch) {
-            // Another spelling may still qualify.
-            return answer == Answer.YES ? answer : Answer.LATER;
-        } else if (answer == Answer.YES || answer == Answer.LATER) {
+    private Answer askAtPosition(Means means, Parent parent) {
+        boolean maySearch = means.refusalNanos != null;
+        if (!means.hasLedger || parent.values.isEmpty()) {
+            return Answer.UNKNOWN;
+        }
+        if (!maySearch && !parent.readsChildren() && verifier.isChanging(parent.reference.parentId())) {
+            // The source's test is cheaper than a wait for the ledger.
+            return Answer.LATER;
+        }
+        Answer answer = history.findAnswer(parent.question, maySearch);
+        if (answer == Answer.YES || answer == Answer.LATER) {
             return answer;
         }
         // The values may be those of another unique key, or have another spelling.
-        Answer keyAnswer = readParentKey(reference, values)
-                .map(key -> history.findAnswer(
-                        createQuestion(attempt, reference, reference.parentKeyColumnIds(), key), true))
-                .orElse(answer);
+        boolean resolvesKey = maySearch || (answer == Answer.UNKNOWN && parent.readsChildren());
+        Answer keyAnswer =
+                resolvesKey && parent.tryResolveKey() ? history.findAnswer(parent.question, maySearch) : answer;
+        if (keyAnswer == Answer.YES || keyAnswer == Answer.LATER) {
+            return keyAnswer;
+        }
         // A missing row must look like a foreign one.
-        return keyAnswer == Answer.YES || keyAnswer == Answer.LATER ? keyAnswer : answer;
+        return maySearch ? answer : Answer.LATER;
     }
 
-    private static Question createQuestion(
-            Attempt attempt, WrittenReference reference, List<Integer> columnIds, List<String> values) {
-        return new Question(
-                attempt.device.officeId(),
-                attempt.write.position(),
-                reference.parentId(),
-                Question.createKey(columnIds, values),
-                reference.needsSelection());
+    /** Lets the ledger stand in for a test that would read all children of {@code parent}. */
+    private Test askAtHead(Means means, Parent parent, boolean awaitsPastAnswer) {
+        if (parent.values.isEmpty()) {
+            return Test.COMPLETE;
+        }
+        // The ledger then also has the device's earlier writes.
+        boolean isCurrent = means.refusalNanos != null && history.getConfirmedNanos() - means.refusalNanos >= 0;
+        Answer answer = history.findAnswerAtHead(parent.question);
+        if (answer == Answer.UNKNOWN) {
+            answer = parent.tryResolveKey() ? history.findAnswerAtHead(parent.question) : Answer.NO;
+        }
+        return switch (answer) {
+            case YES -> verifier.isLedgerLagging() ? Test.PROVISIONAL : acceptProof(means, parent, true);
+            case NO -> isCurrent && !awaitsPastAnswer ? Test.BOUNDED : Test.PROVISIONAL;
+            case UNKNOWN -> awaitsPastAnswer ? Test.PROVISIONAL : Test.COMPLETE;
+            case LATER -> Test.PROVISIONAL;
+        };
     }
 
-    private Optional<List<String>> readParentKey(WrittenReference reference, List<String> values) {
-        try {
-            return Sql.queryFirstRow(
-                    connection,
-                    reference.keyQuery(),
-                    row -> List.of((String[]) row.getArray(1).getArray()),
-                    values.toArray());
-        } catch (SQLException e) {
-            if (Source.isDataError(e)) {
-                // The write's own statement reports it.
-                return Optional.empty();
+    private static Test acceptProof(Means means, Parent parent, boolean isAtHead) {
+        if (!means.acceptsProofs) {
+            return Test.PROVISIONAL;
+        }
+        means.attempt.proofs.add(
+                new Proof(parent.reference, parent.values, parent.resolvedKey, parent.question, isAtHead));
+        return Test.NONE;
+    }
+
+    /** The row that one reference of a write names. */
+    private final class Parent {
+        private final Attempt attempt;
+        private final WrittenReference reference;
+        private final List<String> values;
+        private Question question;
+        private @Nullable List<String> resolvedKey;
+        private boolean hasReadKey;
+
+        Parent(Attempt attempt, WrittenReference reference, List<String> values) {
+            this.attempt = attempt;
+            this.reference = reference;
+            this.values = values;
+            question = createQuestion(
+                    reference.parentColumns().stream()
+                            .limit(values.size())
+                            .map(Column::id)
+                            .toList(),
+                    values);
+        }
+
+        boolean readsChildren() {
+            return reference.boundedTests() != null;
+        }
+
+        private Question createQuestion(List<Integer> columnIds, List<String> texts) {
+            return new Question(
+                    attempt.device.officeId(),
+                    attempt.write.position(),
+                    reference.parentId(),
+                    Question.createKey(columnIds, texts),
+                    reference.needsSelection());
+        }
+
+        /** Puts the row's key at the source in {@link #question}, or returns false if the source has no such row. */
+        boolean tryResolveKey() {
+            if (!hasReadKey) {
+                hasReadKey = true;
+                ParentVersion version = readVersion();
+                if (version != null) {
+                    resolvedKey = version.key();
+                    question = createQuestion(reference.parentKeyColumnIds(), version.key());
+                }
             }
-            throw new CompletionException(e);
+            return resolvedKey != null;
+        }
+
+        private @Nullable ParentVersion readVersion() {
+            try (StatementPipeline pipeline = new StatementPipeline(connection)) {
+                ParentVersion.addQuery(pipeline, reference, List.of(values));
+                return ParentVersion.readVersions(pipeline, List.of(values)).get(values);
+            } catch (SQLException e) {
+                if (Source.isDataError(e)) {
+                    // The write's own statement reports it.
+                    return null;
+                }
+                throw new CompletionException(e);
+            }
         }
     }
 }

@@ -15,8 +15,9 @@ final class DeviceBatch {
     /** The ledger knows nothing about this device's office before this horizon. */
     final long firstHorizon;
 
-    /** Whether the ledger is searched for the references of the first write. */
-    boolean searchesLedger;
+    /** When the first write first met {@link Obstacle#UNPROVEN}, or null. The ledger is then searched for its references. */
+    @Nullable
+    Long refusalNanos;
 
     /** Whether a transient failure rejects the first write, unless it has waited for a lock. */
     boolean isLastAttempt;
@@ -47,7 +48,7 @@ final class DeviceBatch {
         SLOW,
         /** Another transient error. */
         FAILED,
-        /** A check has failed that the ledger may overrule. */
+        /** A check has failed that the ledger may overrule, or a proof could not be verified. */
         UNPROVEN,
         /** The source may have lost the device's earlier writes, which the office must send first. */
         NEW_HISTORY

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +43,8 @@ public final class LedgerHistory implements SliceHistory {
     /** This many questions about one old position are a backlog, for which a catch-up is cheaper than the source's tests. */
     private static final int BACKLOG_QUESTION_COUNT = 100;
 
-    /** A ledger that lags more proves nothing, because the source may have given the key to another row. */
-    private static final Duration MAX_LAG = Duration.ofSeconds(1);
-
     private final Supplier<@Nullable Ledger> ledgers;
-    private final BooleanSupplier isCurrent;
+    private final Supplier<Optional<Long>> confirmationNanos;
     private final Cache<Start, Difference> differences = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_KEY_COUNT)
             .weigher((Start _, Difference difference) -> 100 + difference.lostKeys.size())
@@ -59,6 +56,9 @@ public final class LedgerHistory implements SliceHistory {
             .build();
     private final Cache<Long, BitSet> alwaysSelectedTables =
             Caffeine.newBuilder().maximumSize(2).build();
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record RowKey(int table, byte[] key) {}
 
     private record Start(String officeId, Position position, long definitionId, int table) {}
 
@@ -89,10 +89,7 @@ public final class LedgerHistory implements SliceHistory {
      * @param confirmationNanos gives the {@link System#nanoTime} up to which that ledger has all of the source's commits
      */
     public LedgerHistory(Supplier<@Nullable Ledger> ledgers, Supplier<Optional<Long>> confirmationNanos) {
-        isCurrent = () -> confirmationNanos
-                .get()
-                .filter(nanos -> System.nanoTime() - nanos <= MAX_LAG.toNanos())
-                .isPresent();
+        this.confirmationNanos = confirmationNanos;
         this.ledgers = ledgers;
     }
 
@@ -109,14 +106,58 @@ public final class LedgerHistory implements SliceHistory {
     }
 
     @Override
+    public long getConfirmedNanos() {
+        return confirmationNanos
+                .get()
+                .orElseGet(() -> System.nanoTime() - Duration.ofDays(1).toNanos());
+    }
+
+    @Override
     public Answer findAnswer(Question question, boolean maySearch) {
+        return askLedger(
+                question,
+                question.position().horizon(),
+                (ledger, row) -> findPastAnswer(ledger, question, row, maySearch));
+    }
+
+    @Override
+    public Answer findAnswerAtHead(Question question) {
+        return askLedger(
+                question,
+                0,
+                (ledger, row) -> ledger.holdsRow(question.officeId(), row.table, row.key, question.needsSelection())
+                        ? Answer.YES
+                        : Answer.NO);
+    }
+
+    @Override
+    public boolean isSameRow(Question question) {
+        long horizon = question.position().horizon();
+        return askLedger(
+                        question,
+                        horizon,
+                        (ledger, row) ->
+                                ledger.isRowNewer(row.table, row.key, horizon).orElse(true) ? Answer.NO : Answer.YES)
+                == Answer.YES;
+    }
+
+    private Answer askLedger(Question question, long minHorizon, BiFunction<Ledger, RowKey, Answer> reader) {
         Ledger ledger = ledgers.get();
-        if (ledger == null || ledger.getHead().horizon() < question.position().horizon()) {
+        if (ledger == null || ledger.getHead().horizon() < minHorizon) {
             return Answer.LATER;
         }
         try {
-            Answer answer = findAnswer(ledger, question, maySearch);
-            return ledger.hasSuccessor() || (answer == Answer.YES && !isCurrent.getAsBoolean()) ? Answer.LATER : answer;
+            List<Table> tables = ledger.getSchema().tables();
+            int table = IntStream.range(0, tables.size())
+                    .filter(index -> tables.get(index).id() == question.tableId())
+                    .findFirst()
+                    .orElse(-1);
+            Answer answer = Answer.NO;
+            if (table >= 0) {
+                byte[] key = encodeKey(tables.get(table), question);
+                answer = key == null ? Answer.UNKNOWN : reader.apply(ledger, new RowKey(table, key));
+            }
+            return ledger.hasSuccessor() ? Answer.LATER : answer;
         } catch (RuntimeException e) {
             // Table indexes and layouts have changed under the reader.
             if (ledger.hasSuccessor()) {
@@ -126,26 +167,19 @@ public final class LedgerHistory implements SliceHistory {
         }
     }
 
-    private Answer findAnswer(Ledger ledger, Question question, boolean maySearch) {
-        Definition definition = ledger.getDefinition();
-        List<Table> tables = ledger.getSchema().tables();
-        int table = IntStream.range(0, tables.size())
-                .filter(index -> tables.get(index).id() == question.tableId())
-                .findFirst()
-                .orElse(-1);
-        if (table < 0) {
-            return Answer.NO;
-        }
-        byte[] key = encodeKey(tables.get(table), question);
-        boolean isSliceEnough = !question.needsSelection()
-                || findAlwaysSelectedTables(definition).get(table);
-        if (key == null || question.position().equals(Position.NONE) || !ledger.matchesPosition(question.position())) {
+    private Answer findPastAnswer(Ledger ledger, Question question, RowKey row, boolean maySearch) {
+        if (question.position().equals(Position.NONE) || !ledger.matchesPosition(question.position())) {
             return Answer.UNKNOWN;
         }
-        Start start = new Start(question.officeId(), question.position(), definition.id(), table);
-        Answer answer = findQualification(ledger, start, key, isSliceEnough, maySearch);
+        Definition definition = ledger.getDefinition();
+        boolean isSliceEnough = !question.needsSelection()
+                || findAlwaysSelectedTables(definition).get(row.table);
+        Start start = new Start(question.officeId(), question.position(), definition.id(), row.table);
+        Answer answer = findQualification(ledger, start, row.key, isSliceEnough, maySearch);
         // The key may have gone to another row.
-        return answer == Answer.YES && ledger.isRowNewer(table, key, start.position.horizon())
+        return answer == Answer.YES
+                        && ledger.isRowNewer(row.table, row.key, start.position.horizon())
+                                .orElse(false)
                 ? Answer.UNKNOWN
                 : answer;
     }

@@ -41,6 +41,21 @@ public interface SliceHistory {
     /** Without {@code maySearch}, this takes microseconds. */
     Answer findAnswer(Question question, boolean maySearch);
 
+    /** Answers {@code question} for the relay's own position, in microseconds. */
+    default Answer findAnswerAtHead(Question question) {
+        return Answer.UNKNOWN;
+    }
+
+    /** Returns whether, as far as the relay has read, one row has had the key of {@code question} ever since its position. */
+    default boolean isSameRow(Question question) {
+        return true;
+    }
+
+    /** Returns the {@link System#nanoTime} up to which the relay has all of the source's commits. */
+    default long getConfirmedNanos() {
+        return System.nanoTime();
+    }
+
     /** Returns the relay's own position, or {@link Position#NONE}. */
     default Position getHead() {
         return Position.NONE;

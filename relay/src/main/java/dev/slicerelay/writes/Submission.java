@@ -29,7 +29,7 @@ final class Submission {
     private List<OfficeWrite> writes;
     private Lane lane;
     private @Nullable Decision previous;
-    private boolean searchesLedger;
+    private @Nullable Long refusalNanos;
     private int waitCount;
     private int failureCount;
     private int transactionFailureCount;
@@ -85,7 +85,7 @@ final class Submission {
         DeviceBatch batch = new DeviceBatch(device, writes.subList(0, writeCount), firstHorizon);
         batch.previous = previous;
         batch.senderPositions = senderPositions;
-        batch.searchesLedger = searchesLedger;
+        batch.refusalNanos = refusalNanos;
         batch.isLastAttempt = failureCount >= MAX_FAILURE_COUNT;
         batch.mayTimeOut = lane == Lane.SLOW;
         return batch;
@@ -96,7 +96,7 @@ final class Submission {
         if (batch.decidedCount > 0) {
             writes = writes.subList(batch.decidedCount, writes.size());
             previous = new Decision(batch.attempts.get(batch.decidedCount - 1).key, epoch);
-            searchesLedger = false;
+            refusalNanos = null;
             waitCount = 0;
             waitStartNanos = System.nanoTime();
             failureCount = countEarlierFailures();
@@ -120,10 +120,10 @@ final class Submission {
             case UNPROVEN -> {
                 // A search of the ledger can take as long as a catch-up.
                 leaveSharedLane();
-                if (searchesLedger) {
+                if (refusalNanos != null) {
                     return computeBackoff(waitCount++, MAX_LOCK_BACKOFF_MILLIS);
                 }
-                searchesLedger = true;
+                refusalNanos = System.nanoTime();
             }
         }
         return Duration.ZERO;
@@ -139,7 +139,7 @@ final class Submission {
     boolean hasBrieflyWaited() {
         return lane == Lane.CONTENDED
                 && failureCount + transactionFailureCount == 0
-                && (waitCount == 1 || (waitCount == 0 && searchesLedger));
+                && (waitCount == 1 || (waitCount == 0 && refusalNanos != null));
     }
 
     int getTransactionFailureCount() {

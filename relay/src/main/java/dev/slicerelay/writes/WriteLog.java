@@ -198,6 +198,10 @@ final class WriteLog {
         }
     }
 
+    void rollBackTransaction() throws SQLException {
+        Sql.executeScript(connection, "ROLLBACK");
+    }
+
     private static @Nullable String formatTableIds(LogEntry entry) {
         return entry.tableIds().isEmpty()
                 ? null

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The statements of one write. Their outputs, in order, form the write's array of results.
  *
  * @param operations the layout of each operation's results
- * @param dependsOnProof whether an insert has a reference that may have qualified at the write's position, and the ledger was not asked
+ * @param dependsOnProof whether it has a reference that the ledger may yet prove if the source's test fails
+ * @param freesKeys whether it deletes a row, or changes a unique value
  */
-record WritePlan(List<Step> steps, List<OperationResult> operations, boolean dependsOnProof) {
+record WritePlan(List<Step> steps, List<OperationResult> operations, boolean dependsOnProof, boolean freesKeys) {
     /**
      * Where the results of one operation are.
      *

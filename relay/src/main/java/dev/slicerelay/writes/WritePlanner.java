@@ -11,11 +11,13 @@ import dev.slicerelay.rules.WriteRules.ColumnId;
 import dev.slicerelay.rules.WriteRules.OfficeColumn;
 import dev.slicerelay.rules.WriteRules.Parameter;
 import dev.slicerelay.rules.WriteRules.Permission;
+import dev.slicerelay.rules.WriteRules.ReferenceTests;
 import dev.slicerelay.rules.WriteRules.WritableColumn;
 import dev.slicerelay.rules.WriteRules.WritableTable;
 import dev.slicerelay.rules.WriteRules.WrittenReference;
 import dev.slicerelay.writes.Operation.Value;
-import dev.slicerelay.writes.ReferenceProver.Proof;
+import dev.slicerelay.writes.ReferenceProver.Test;
+import dev.slicerelay.writes.ReferenceProver.Verdict;
 import dev.slicerelay.writes.WritePlan.OperationResult;
 import dev.slicerelay.writes.WritePlan.ResultField;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ final class WritePlanner {
     private final List<PlannedOperation> planned = new ArrayList<>();
     private final InsertedRows insertedRows = new InsertedRows();
     private boolean dependsOnProof;
+    private boolean freesKeys;
 
     /**
      * The circumstances of one write.
@@ -99,7 +102,7 @@ final class WritePlanner {
             results.add(new OperationResult(operation.tableId, offset, operation.fields));
             offset += operation.step.getOutputCount();
         }
-        return new WritePlan(planner.steps, results, planner.dependsOnProof);
+        return new WritePlan(planner.steps, results, planner.dependsOnProof, planner.freesKeys);
     }
 
     private PlannedOperation planInsert(Operation operation) {
@@ -116,7 +119,7 @@ final class WritePlanner {
         addOfficeChecks(step, table, values.keySet(), true);
         for (WrittenReference reference : table.references()) {
             if (!Collections.disjoint(reference.inputColumnIds(), values.keySet())) {
-                addInsertedReferenceCheck(step, reference, values);
+                addWrittenReferenceChecks(step, reference, values, true);
             } else {
                 addDefaultCheck(step, table, reference);
             }
@@ -146,7 +149,8 @@ final class WritePlanner {
         return insertion;
     }
 
-    private void addInsertedReferenceCheck(Step step, WrittenReference reference, Map<Integer, ColumnValue> values) {
+    private void addWrittenReferenceChecks(
+            Step step, WrittenReference reference, Map<Integer, ColumnValue> values, boolean isInsert) {
         List<Argument> arguments = new ArrayList<>();
         List<String> texts = new ArrayList<>();
         for (int columnId : reference.columnIds()) {
@@ -162,15 +166,21 @@ final class WritePlanner {
                 }
             }
         }
-        if (arguments.size() == reference.columnIds().size() && insertedRows.containsParent(reference, arguments)) {
+        if (isInsert
+                && arguments.size() == reference.columnIds().size()
+                && insertedRows.containsParent(reference, arguments)) {
             return;
         }
-        Proof proof = context.prover.proveReference(
-                planned.size(), reference, texts.size() == reference.columnIds().size() ? texts : List.of());
-        dependsOnProof |= proof == Proof.DEFERRED;
-        if (proof != Proof.PROVEN) {
-            addReferenceCheck(step, reference, reference.tests().insertSql(), proof == Proof.DISPROVEN);
-            addKeyReuseCheck(step, reference, reference.tests().ownVersionSql());
+        Verdict verdict = context.prover.proveReference(
+                planned.size(), reference, texts.size() == reference.columnIds().size() ? texts : List.of(), isInsert);
+        dependsOnProof |= verdict.test() == Test.PROVISIONAL;
+        if (verdict.test() != Test.NONE) {
+            ReferenceTests tests = verdict.test() == Test.COMPLETE || reference.boundedTests() == null
+                    ? reference.tests()
+                    : reference.boundedTests();
+            addReferenceCheck(
+                    step, reference, isInsert ? tests.insertSql() : tests.updateSql(), verdict.isConclusive());
+            addKeyReuseCheck(step, reference, tests.ownVersionSql());
         }
     }
 
@@ -272,10 +282,7 @@ final class WritePlanner {
         addOfficeChecks(step, table, written.keySet(), false);
         table.references().stream()
                 .filter(reference -> !Collections.disjoint(reference.inputColumnIds(), written.keySet()))
-                .forEach(reference -> {
-                    addReferenceCheck(step, reference, reference.tests().updateSql(), true);
-                    addKeyReuseCheck(step, reference, reference.tests().ownVersionSql());
-                });
+                .forEach(reference -> addWrittenReferenceChecks(step, reference, values, false));
         addAdoptionChecks(step, table, written.keySet());
         PlannedOperation update = new PlannedOperation(step, table.id(), table, new ArrayList<>());
         table.columns().stream()
@@ -337,6 +344,7 @@ final class WritePlanner {
                         + " ELSE true END";
         String prefix = removesKey ? formatKeyRemoval(table, permissions, keyTest) : "";
         if (removesKey) {
+            freesKeys = true;
             insertedRows.clear();
         }
         String statement = prefix + formatHead.apply(step) + " WHERE " + keyTest + " AND " + condition + " RETURNING ";

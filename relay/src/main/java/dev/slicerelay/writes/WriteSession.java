@@ -50,12 +50,7 @@ final class WriteSession implements AutoCloseable {
     Long decideWrites(List<DeviceBatch> batches) throws SQLException, UnavailableException {
         Open session = getOpenSession();
         try {
-            for (DeviceBatch batch : batches) {
-                for (int index = 0; index < batch.attempts.size(); index++) {
-                    session.planner.planAttempt(
-                            batch.attempts.get(index), batch.firstHorizon, batch.searchesLedger && index == 0);
-                }
-            }
+            session.planner.planBatches(batches);
             new WriteTransaction(session.connection, session.rules, session.planner, session.runner, batches)
                     .decideWrites();
             return session.rules.epoch();

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +81,7 @@ final class WriteTransaction {
                 connection, batches.stream().map(batch -> batch.device).toList(), keys);
     }
 
-    /** Decides writes until none is left that can be decided now, and commits. Only then do the batches' counts hold. */
+    /** Decides writes until none is left that can be decided now, and commits unless a proof fails. Only then do the batches' counts hold. */
     void decideWrites() throws SQLException {
         for (DeviceBatch batch : batches) {
             if (!log.hasLock(batch.device)) {
@@ -95,7 +96,43 @@ final class WriteTransaction {
         while (remaining.isPositive() && runRound(remaining)) {
             remaining = TIME_LIMIT.minusNanos(System.nanoTime() - startNanos);
         }
-        log.commitTransaction(rules);
+        Set<Proof> invalidProofs = planner.findInvalidProofs(
+                batches.stream().flatMap(WriteTransaction::streamUsedProofs).toList(), this::mayHaveReusedKey);
+        if (invalidProofs.isEmpty()) {
+            log.commitTransaction(rules);
+            return;
+        }
+        log.rollBackTransaction();
+        for (DeviceBatch batch : batches) {
+            if (batch.decidedCount > 0) {
+                batch.obstacle =
+                        streamUsedProofs(batch).anyMatch(invalidProofs::contains) ? Obstacle.UNPROVEN : Obstacle.NONE;
+                batch.decidedCount = 0;
+            }
+        }
+    }
+
+    /** Returns whether another office's write has freed a key here, and a write has changed the table of {@code proof}. */
+    private boolean mayHaveReusedKey(Proof proof) {
+        List<Attempt> attempts = batches.stream()
+                .flatMap(batch -> batch.attempts.subList(0, batch.decidedCount).stream())
+                .toList();
+        return attempts.stream()
+                        .anyMatch(attempt -> attempt.plan != null
+                                && attempt.plan.freesKeys()
+                                && !attempt.device
+                                        .officeId()
+                                        .equals(proof.question().officeId()))
+                && attempts.stream()
+                        .anyMatch(attempt -> attempt.plan != null
+                                && attempt.plan
+                                        .listTableIds()
+                                        .contains(proof.reference().parentId()));
+    }
+
+    /** A rejection counts too, because a constraint's error could reveal a foreign row. */
+    private static Stream<Proof> streamUsedProofs(DeviceBatch batch) {
+        return batch.attempts.subList(0, batch.decidedCount).stream().flatMap(attempt -> attempt.proofs.stream());
     }
 
     private boolean hasLostDecision(DeviceBatch.@Nullable Decision decision) throws SQLException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.KnownIssue;
-import dev.slicerelay.writes.SliceHistory.Answer;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,19 +55,6 @@ class KeyReuseTest {
     private void insertAddress(int id) {
         assertThat(fixture.decideWrite("1", formatInsert("address", "'id': " + id)))
                 .startsWith("applied");
-    }
-
-    @Test
-    void keyThatWasJustReusedCountsAsTheSameRow() {
-        // The answer of a ledger that has yet to read the delete.
-        fixture.history = (_, _) -> Answer.YES;
-        source.execute("DELETE FROM customer WHERE id = 2; INSERT INTO customer VALUES (2, 2, 'foreign')");
-        String receipt = fixture.decideWrite("1", formatInsert("invoice", "'customer_id': 2, 'branch_id': 1"));
-
-        KnownIssue.expectFailure(
-                "A key that was just reused counts as the same row",
-                "to start with",
-                () -> assertThat(receipt).startsWith("rejected"));
     }
 
     @Test

@@ -63,6 +63,7 @@ public final class WriteBenchmark {
                 ANALYZE""", WriteFixture.SHOP_RULES);
         // A relay's store has these customers and products.
         fixture.history = (_, _) -> SliceHistory.Answer.YES;
+        fixture.hasHead = true;
     }
 
     public static void main(String[] arguments) throws Exception {

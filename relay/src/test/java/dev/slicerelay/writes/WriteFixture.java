@@ -85,10 +85,13 @@ final class WriteFixture implements AfterEachCallback {
     /** What the ledger answers. */
     volatile SliceHistory history = (_, maySearch) -> maySearch ? SliceHistory.Answer.NO : SliceHistory.Answer.UNKNOWN;
 
+    /** Whether the ledger is at the offices' position. Otherwise it knows no row version. */
+    volatile boolean hasHead;
+
     private final List<WriteService> services = new ArrayList<>();
     private final AtomicLong nonces = new AtomicLong();
     private long namesId;
-    private Position position = Position.NONE;
+    private volatile Position position = Position.NONE;
 
     WriteFixture() {
         this(PostgresServer.getShared());
@@ -121,10 +124,37 @@ final class WriteFixture implements AfterEachCallback {
 
     synchronized WriteService getRelay(int index) {
         while (services.size() <= index) {
-            services.add(new WriteService(
-                    source, (question, maySearch) -> history.findAnswer(question, maySearch), () -> true, _ -> 0));
+            services.add(new WriteService(source, new FakeLedger(), () -> true, _ -> 0));
         }
         return services.get(index);
+    }
+
+    /** Follows the changes of {@link #history}. */
+    private final class FakeLedger implements SliceHistory {
+        @Override
+        public Answer findAnswer(Question question, boolean maySearch) {
+            return history.findAnswer(question, maySearch);
+        }
+
+        @Override
+        public Answer findAnswerAtHead(Question question) {
+            return history.findAnswerAtHead(question);
+        }
+
+        @Override
+        public boolean isSameRow(Question question) {
+            return history.isSameRow(question);
+        }
+
+        @Override
+        public long getConfirmedNanos() {
+            return history.getConfirmedNanos();
+        }
+
+        @Override
+        public Position getHead() {
+            return hasHead ? position : Position.NONE;
+        }
     }
 
     OfficeWrite createWrite(String operations) {

@@ -21,6 +21,7 @@ import dev.slicerelay.rules.catalog.SourceType;
 import dev.slicerelay.rules.query.MembershipSql;
 import dev.slicerelay.rules.query.SourceRelations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -105,6 +106,19 @@ final class ReferenceChecks {
         if (parent.id() == table.id()) {
             tests.add(formatJoin(key, ROW_ALIAS, ROW_ALIAS));
         }
+        String noParentTest = String.join(" OR ", tests);
+        int parentIndex = WriteBinder.findTableIndex(officeSchema, parent.id());
+        String alias = membership.createAlias();
+        String isQualified = "false";
+        String isBoundedQualified = null;
+        if (parentIndex >= 0) {
+            isQualified = isUsedByRule(key)
+                    ? membership.formatSelected(parentIndex, alias)
+                    : membership.formatInSlice(parentIndex, alias);
+            isBoundedQualified = membership
+                    .formatBounded(parentIndex, isUsedByRule(key), alias)
+                    .orElse(null);
+        }
         return new WrittenReference(
                 String.join(", ", table.getColumnNames(key.childColumnIds())),
                 key.childColumnIds(),
@@ -116,17 +130,18 @@ final class ReferenceChecks {
                         .toList(),
                 input.excluded().chooseKey(parent),
                 isUsedByRule(key),
-                formatTests(table, key, String.join(" OR ", tests)),
-                formatKeyQuery(parent, key.parentColumnIds()));
+                formatTests(table, key, noParentTest, alias, isQualified),
+                isBoundedQualified == null ? null : formatTests(table, key, noParentTest, alias, isBoundedQualified),
+                formatParentQuery(parent, key.parentColumnIds()));
     }
 
-    /** {@code noParentTest} holds if the row references nothing, or itself. */
-    private WriteRules.ReferenceTests formatTests(SourceTable table, Reference key, String noParentTest) {
+    /** {@code noParentTest} holds if the row references nothing, or itself, and {@code isQualified} is on the parent {@code alias}. */
+    private WriteRules.ReferenceTests formatTests(
+            SourceTable table, Reference key, String noParentTest, String alias, String isQualified) {
         SourceTable parent = input.catalog().getTable(key.parentId());
         int parentIndex = WriteBinder.findTableIndex(officeSchema, parent.id());
         int index = WriteBinder.findTableIndex(officeSchema, table.id());
         boolean needsSelection = isUsedByRule(key);
-        String alias = membership.createAlias();
         UnaryOperator<String> testParent = condition -> " OR EXISTS (SELECT FROM " + MembershipSql.formatTable(parent)
                 + " " + alias + " WHERE " + formatJoin(key, ROW_ALIAS, alias) + " AND (" + condition + ")"
                 + (needsSelection ? " FOR SHARE)" : ")");
@@ -138,14 +153,8 @@ final class ReferenceChecks {
                         + ")";
         String isOwn =
                 testOwnRecord.apply("own.office_identity IS NOT DISTINCT FROM " + WriteRules.OFFICE_IDENTITY_SQL);
-        String isQualified = "false";
-        String isSelectedAnywhere = "false";
-        if (parentIndex >= 0) {
-            isQualified = needsSelection
-                    ? membership.formatSelected(parentIndex, alias)
-                    : membership.formatInSlice(parentIndex, alias);
-            isSelectedAnywhere = membership.formatSelectedForAnyOffice(parentIndex, alias);
-        }
+        String isSelectedAnywhere =
+                parentIndex < 0 ? "false" : membership.formatSelectedForAnyOffice(parentIndex, alias);
         String isUnassigned = "(" + isSelectedAnywhere + ") IS NOT TRUE";
         String update = noParentTest + testParent.apply(isOwn + " AND " + isUnassigned + " OR " + isQualified);
         // An own row that has gone to another office may get children that do not bring it back.
@@ -174,18 +183,25 @@ final class ReferenceChecks {
         return streamLinks(reference).anyMatch(Rule.ChildOf.class::isInstance);
     }
 
-    private String formatKeyQuery(SourceTable parent, List<Integer> columnIds) {
-        return input.excluded().chooseKey(parent).stream()
-                        .map(columnId -> "format('%s', " + formatColumn(ROW_ALIAS, parent, columnId) + ")")
-                        .collect(Collectors.joining(", ", "SELECT ARRAY[", "]::text[] FROM "))
-                + MembershipSql.formatTable(parent) + " " + ROW_ALIAS
-                + columnIds.stream()
-                        .map(columnId -> {
-                            SourceType type = parent.getColumn(columnId).type();
-                            return formatColumn(ROW_ALIAS, parent, columnId) + "::" + type.name() + " "
-                                    + SourceRelations.formatEqualityOperator(type) + " ?::text::" + type.name();
-                        })
-                        .collect(Collectors.joining(" AND ", " WHERE ", ""));
+    private String formatParentQuery(SourceTable parent, List<Integer> columnIds) {
+        String key = input.excluded().chooseKey(parent).stream()
+                .map(columnId -> "format('%s', " + formatColumn(ROW_ALIAS, parent, columnId) + ")")
+                .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
+        String condition = columnIds.stream()
+                .map(columnId -> {
+                    SourceType type = parent.getColumn(columnId).type();
+                    return formatColumn(ROW_ALIAS, parent, columnId) + "::" + type.name() + " "
+                            + SourceRelations.formatEqualityOperator(type) + " named.value_" + columnId + "::"
+                            + type.name();
+                })
+                .collect(Collectors.joining(" AND "));
+        // The subqueries hide the arrays' lengths, so that one plan serves every call.
+        return "SELECT named.number, parent.* FROM ROWS FROM ("
+                + String.join(", ", Collections.nCopies(columnIds.size(), "unnest((SELECT ?::text[]))"))
+                + ") WITH ORDINALITY named("
+                + columnIds.stream().map(columnId -> "value_" + columnId + ", ").collect(Collectors.joining())
+                + "number), LATERAL (SELECT " + key + ", " + ROW_ALIAS + ".xmin::text::bigint FROM "
+                + MembershipSql.formatTable(parent) + " " + ROW_ALIAS + " WHERE " + condition + " OFFSET 0) parent";
     }
 
     /** Returns {@link WriteRules.WritableColumn#origins}. */

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,11 +35,15 @@ public final class MembershipSql {
     /** Nesting repeats a subquery for each path. Above this many, one recursive query has each step once. */
     private static final int MAX_NESTED_STEP_COUNT = 64;
 
+    /** A bounded condition reads at most this many children of a row through one reference. */
+    private static final int MAX_CHILD_COUNT = 32;
+
     private final Definition definition;
     private final Schema schema;
     private final Catalog catalog;
     private final SelectionAnalysis analysis;
     private int aliasCount;
+    private int boundedStepCount;
 
     /** The claim that a row of {@code table} is selected, or that it is in the slice. */
     private record Goal(int table, boolean isSelection) {}
@@ -63,16 +68,26 @@ public final class MembershipSql {
     }
 
     public String formatSelected(int table, String alias) {
-        return new Formatter(new Goal(table, true), false, true).formatRoot(alias);
+        return new Formatter(new Goal(table, true), false, true, false).formatRoot(alias);
     }
 
     /** The condition also holds if the selectors of an {@code all_of} rule select the row for different offices. */
     public String formatSelectedForAnyOffice(int table, String alias) {
-        return new Formatter(new Goal(table, true), true, false).formatRoot(alias);
+        return new Formatter(new Goal(table, true), true, false, false).formatRoot(alias);
     }
 
     public String formatInSlice(int table, String alias) {
-        return new Formatter(new Goal(table, false), false, false).formatRoot(alias);
+        return new Formatter(new Goal(table, false), false, false, false).formatRoot(alias);
+    }
+
+    /**
+     * Returns a condition that implies {@link #formatSelected}, or without {@code isSelection} {@link #formatInSlice}, and whose cost does
+     * not grow with the number of a row's children. Returns nothing if that is true of the complete condition.
+     */
+    public Optional<String> formatBounded(int table, boolean isSelection, String alias) {
+        int previousCount = boundedStepCount;
+        String condition = new Formatter(new Goal(table, isSelection), false, isSelection, true).formatRoot(alias);
+        return Optional.of(condition).filter(_ -> boundedStepCount > previousCount);
     }
 
     /** Returns the office id in the type of the offices table's key. */
@@ -175,11 +190,13 @@ public final class MembershipSql {
         private final Goal root;
         private final boolean isForAnyOffice;
         private final String lockClause;
+        private final boolean isBounded;
 
         /** The goals that each recursive query covers, by each of them. */
         private final Map<Goal, List<Goal>> cycles = new HashMap<>();
 
-        Formatter(Goal root, boolean isForAnyOffice, boolean locksRows) {
+        Formatter(Goal root, boolean isForAnyOffice, boolean locksRows, boolean isBounded) {
+            this.isBounded = isBounded;
             this.isForAnyOffice = isForAnyOffice;
             this.root = root;
             lockClause = locksRows ? " FOR SHARE" : "";
@@ -259,7 +276,7 @@ public final class MembershipSql {
                         case Rule.LinkSelector link -> {
                             Step step = createStep("true", List.of(), link);
                             yield " AND "
-                                    + new Formatter(step.next, isForAnyOffice, !lockClause.isEmpty())
+                                    + new Formatter(step.next, isForAnyOffice, !lockClause.isEmpty(), isBounded)
                                             .formatNestedStep(step, alias);
                         }
                     })
@@ -271,10 +288,17 @@ public final class MembershipSql {
         }
 
         private String formatLinkedRows(Step step, String alias, String next) {
-            return "FROM " + formatTable(step.next.table) + " " + next + " WHERE "
-                    + (step.toParent
-                            ? formatJoin(step.key, alias, next)
-                            : formatJoin(step.key, next, alias) + formatReferenceFilter(step.key));
+            String table = "FROM " + formatTable(step.next.table) + " " + next + " WHERE ";
+            String join = step.toParent
+                    ? formatJoin(step.key, alias, next)
+                    : formatJoin(step.key, next, alias) + formatReferenceFilter(step.key);
+            if (step.toParent || !isBounded) {
+                return table + join;
+            }
+            boundedStepCount++;
+            // Partitions repeat row ids. IS TRUE keeps the outer query from the index of all children.
+            return table + next + ".ctid = ANY (ARRAY(SELECT ctid " + table + join + " LIMIT " + MAX_CHILD_COUNT
+                    + ")) AND (" + join + ") IS TRUE";
         }
 
         /** Visits rows by their physical ids. A row that changes meanwhile is missed, so the caller repeats a failed test. */
