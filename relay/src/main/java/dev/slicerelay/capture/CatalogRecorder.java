@@ -152,6 +152,12 @@ public final class CatalogRecorder {
         parameters.addAll(officeStep.parameters());
         List<String> statements = new ArrayList<>(List.of(APPEND_STATE, officeStep.sql()));
         WriteNames.addStatement(compilations.active(), statements, parameters);
+        if (SourceFormat.readFormat(snapshot).isAtLeast(SourceFormat.V7)) {
+            statements.add(Sql.getResource(CatalogRecorder.class, "store-statement-tables.sql"));
+            parameters.add(compilations.getTarget().statementRelationIds().stream()
+                    .mapToLong(Long::longValue)
+                    .toArray());
+        }
         Sql.executeUpdate(snapshot, String.join(";\n", statements) + ";\nCOMMIT", parameters.toArray());
         snapshot.setAutoCommit(true);
         unreachedTableListener.accept(unreachedTables);

@@ -72,7 +72,6 @@ public final class Installer {
             SourceSchema.transferSchema(connection, tableIds, LOCK_RETRY_TIMEOUT);
             SourceSchema.retireSharedFunctions(connection, tableIds, LOCK_RETRY_TIMEOUT);
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds, false));
-            triggers.replaceTriggersUnlessLocked(Triggers.findUncapturedTables(connection, tableIds, true));
             boolean replacesRestoredRules = Sql.queryOneRow(
                     connection, Sql.getResource(Installer.class, "has-lost-rules.sql"), row -> row.getBoolean(1));
             if (Installation.findRules(connection).isPresent() && takesTablesFromOffices(compilation)) {
@@ -80,12 +79,16 @@ public final class Installer {
             }
             storeRules(connection, compiled, replacesRestoredRules);
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
-            if (Activation.activateWithoutRelays(connection)) {
+            // That state says which tables are to have statement triggers.
+            List<String> outdatedTables = Triggers.findUncapturedTables(connection, tableIds, true);
+            triggers.replaceTriggersUnlessLocked(outdatedTables);
+            if (Activation.activateWithoutRelays(connection) || !outdatedTables.isEmpty()) {
                 CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             }
             SourceSchema.disableRetiredFunctions(connection, LOCK_RETRY_TIMEOUT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, readNeededTableIds()));
             triggers.normalizeTriggers();
+            triggers.logIneligibleTables();
             return compilation.definition();
         }
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.rules.catalog.TableIdentity;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -49,39 +48,9 @@ public record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> type
      *     slicerelay replaces the function.
      * @param attributeCount includes dropped columns
      * @param attributes in the order of the fields of a change record
-     * @param definitionHashes a hash of the catalog row of each of {@code attributes}, or none without statement triggers
      */
     @JsonIgnoreProperties({"version", "columnIds"})
-    public record Leaf(
-            long fileNode,
-            String triggerVersion,
-            int attributeCount,
-            List<Attribute> attributes,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> definitionHashes) {
-        public Leaf {
-            definitionHashes = requireNonNullElse(definitionHashes, List.of());
-        }
-
-        /**
-         * Returns whether the relation may have had a parent at some time since {@code earlier}. A statement on a parent fires none of its
-         * statement triggers. Gaining and losing one leaves no trace but a new, equal version of the inherited columns' catalog rows.
-         */
-        public boolean mayHaveHadParent(Leaf earlier) {
-            return !(definitionHashes.isEmpty() && earlier.definitionHashes.isEmpty())
-                    && attributes.stream().anyMatch(attribute -> {
-                        Attribute previous = earlier.findAttributeByNumber(attribute.number());
-                        return previous != null
-                                && previous.version() != attribute.version()
-                                && (definitionHashes.isEmpty()
-                                        || earlier.definitionHashes.isEmpty()
-                                        || getDefinitionHash(attribute) == earlier.getDefinitionHash(previous));
-                    });
-        }
-
-        private long getDefinitionHash(Attribute attribute) {
-            return definitionHashes.get(attributes.indexOf(attribute));
-        }
-
+    public record Leaf(long fileNode, String triggerVersion, int attributeCount, List<Attribute> attributes) {
         /** Returns the number of equal records that each row change writes. */
         public int countTriggers() {
             return triggerVersion.split(",", -1).length;
@@ -148,12 +117,7 @@ public record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> type
 
     private static Map<Long, Map<Long, Leaf>> readLeaves(
             Connection connection, List<TableIdentity> identities, long[] tableIds) throws SQLException {
-        record LeafColumn(
-                long tableId,
-                long leafId,
-                Leaf leaf,
-                Attribute attribute,
-                @Nullable Long definitionHash) {}
+        record LeafColumn(long tableId, long leafId, Leaf leaf, Attribute attribute) {}
         Map<Long, TableIdentity> identitiesById =
                 identities.stream().collect(Collectors.toMap(TableIdentity::relationId, identity -> identity));
         Map<Long, Map<Long, Leaf>> leaves = new HashMap<>();
@@ -167,17 +131,12 @@ public record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> type
                                 row.getLong("relfilenode"),
                                 requireNonNullElse(row.getString("trigger_version"), ""),
                                 row.getInt("relnatts"),
-                                new ArrayList<>(),
                                 new ArrayList<>()),
-                        mapAttribute(row, requireNonNull(identitiesById.get(row.getLong("root_id")))),
-                        row.getObject("definition_hash", Long.class)),
+                        mapAttribute(row, requireNonNull(identitiesById.get(row.getLong("root_id"))))),
                 (Object) tableIds)) {
             Leaf leaf = leaves.computeIfAbsent(column.tableId, _ -> new TreeMap<>())
                     .computeIfAbsent(column.leafId, _ -> column.leaf);
             leaf.attributes.add(column.attribute);
-            if (column.definitionHash != null) {
-                leaf.definitionHashes.add(column.definitionHash);
-            }
         }
         return leaves;
     }

@@ -14,7 +14,7 @@ import org.slf4j.event.Level;
 
 /**
  * Replaces the triggers that capture every change but do not suit their table: those that leave the text of a new column to the writer's
- * settings, statement triggers on a table with inheritance children, and a row trigger where statement triggers are possible. It has its own
+ * settings, statement triggers on a table with inheritance children, and those of another kind than the rules name. It has its own
  * thread, because it waits for the table's writers. Until it succeeds, the feed rereads the rows whose records are in doubt.
  */
 public final class TriggerUpgrader implements AutoCloseable {

@@ -99,6 +99,17 @@ final class Triggers {
         }
     }
 
+    /** Names the tables that have "capture: statement" in the rules, but cannot have statement triggers. */
+    void logIneligibleTables() throws SQLException {
+        for (String tableName : Sql.queryRows(
+                connection, Sql.getResource(Triggers.class, "read-ineligible-tables.sql"), row -> row.getString(1))) {
+            LOG.info(
+                    "Table {} keeps its row trigger: \"capture: statement\" needs PostgreSQL 15.16, 16.12, 17.8, 18.2 or later,"
+                            + " and a table without partitions, inheritance or virtual columns",
+                    tableName);
+        }
+    }
+
     private void changeTriggers(TriggerChange.Operation operation, List<String> tableNames) throws SQLException {
         for (String tableName : tableNames) {
             TriggerChange change = new TriggerChange(connection, operation, tableName);

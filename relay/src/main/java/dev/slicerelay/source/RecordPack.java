@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The change records in one row of the journal. Its old and its new text are each the output of {@code record_out} for one or more rows,
  * concatenated, and the two versions of an updated row have the same index.
  *
- * <p>A question mark before the old text marks a pack whose rows may belong to an inheritance child. A space after a text marks one in which
+ * <p>A question mark before the old text marks a pack whose rows may belong to an inheritance child, or may be in another pack too. A space after a text marks one in which
  * the journal query has escaped bytes, and is repeated after each of its rows. A tilde precedes both rows of a {@link Kind#PARTIAL} record.
  */
 public final class RecordPack {

@@ -6,12 +6,19 @@ BEGIN
     RETURN coalesce((SELECT relhassubclass OR currtid2('pg_catalog.pg_class', ctid) <> ctid FROM pg_class WHERE oid = relation), true);
 END $$;
 
--- Whether a statement on the table that has the type of null_row can be journaled without append_statement. Given a constant, the planner
--- evaluates this, and a plan that reads a transition table is invalidated with the table's catalog entry. So writers do not pay for it.
+-- The table that has the type of null_row. Given a constant, the planner evaluates this and the other immutable functions, so writers do not
+-- pay for them. A plan that reads a table's transition table or contains its object id is invalidated with its catalog entry.
+CREATE OR REPLACE FUNCTION slicerelay.find_relation(null_row anyelement) RETURNS oid LANGUAGE plpgsql IMMUTABLE
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT typrelid FROM pg_type WHERE oid = pg_typeof(null_row));
+END $$;
+
+-- Whether a statement on that table can be journaled without append_statement. It is also false if the writer's snapshot lacks a column.
 CREATE OR REPLACE FUNCTION slicerelay.has_only_own_rows(null_row anyelement) RETURNS boolean LANGUAGE plpgsql IMMUTABLE
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN NOT slicerelay.may_have_children((SELECT typrelid FROM pg_type WHERE oid = pg_typeof(null_row)));
+    RETURN NOT slicerelay.may_have_children(slicerelay.find_relation(null_row));
 END $$;
 
 CREATE OR REPLACE FUNCTION slicerelay.fetch_images(images refcursor, row_count integer) RETURNS SETOF text LANGUAGE plpgsql STRICT AS $$
@@ -25,7 +32,7 @@ BEGIN
     RETURN QUERY EXECUTE pg_catalog.format('FETCH %s FROM %I', row_count, pairs);
 END $$;
 
--- The queries of the old and new images of an UPDATE of one row and of any number of rows, or NULL unless most of the table is large values.
+-- The queries of the old and new images of an UPDATE: from transition tables of one row, from any transition tables, and from two parameters.
 -- A large value that is equal in both versions of a row is NULL in both images, which then start with a tilde. That holds for any column, and
 -- the queries fail if the table has fewer columns than they name, so an obsolete result is safe unless a column has been added.
 -- Relays would read the table in place of such a record if it changed the key, or if it could have text without a UTF-8 form.
@@ -40,15 +47,14 @@ DECLARE
     parts record;
     query text;
 BEGIN
-    IF getdatabaseencoding() NOT IN ('UTF8', 'LATIN1') OR (
-        SELECT coalesce(pg_relation_size(reltoastrelid), 0) <= 4 * pg_relation_size(oid) FROM pg_class WHERE oid = relation
-    ) THEN
+    IF getdatabaseencoding() NOT IN ('UTF8', 'LATIN1') THEN
         RETURN NULL;
     END IF;
     key_numbers := (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p');
     -- OfficeTracker compares whole rows of the offices table.
     IF key_numbers IS NULL OR EXISTS (
-        SELECT FROM slicerelay.installation WHERE (bindings::json #>> '{officeId, attribute, relationId}')::oid = relation
+        SELECT FROM slicerelay.installation
+        WHERE (bindings::json #>> '{officeId, attribute, relationId}')::oid IN (relation, pg_partition_root(relation))
     ) THEN
         RETURN NULL;
     END IF;
@@ -72,12 +78,22 @@ BEGIN
     RETURN ARRAY[format(query, format('old_rows o(%1$s), new_rows n(%1$s)', parts.aliases)),
         format(query, format('(SELECT *, pg_catalog.row_number() OVER () FROM old_rows) o(%1$s, number)
             FULL JOIN (SELECT *, pg_catalog.row_number() OVER () FROM new_rows) n(%1$s, number) ON o.number OPERATOR(pg_catalog.=) n.number',
+            parts.aliases)),
+        -- OFFSET 0 keeps the planner from copying a parameter for each of its columns.
+        format(query, format('(SELECT $1, $2 OFFSET 0) pair(old_row, new_row), LATERAL (SELECT (old_row).*) o(%1$s), LATERAL (SELECT (new_row).*) n(%1$s)',
             parts.aliases))];
 END $$;
 
--- The planner evaluates this as it does has_only_own_rows, which is false if the writer's snapshot lacks a column.
+-- The queries are planned at each execution, so statement triggers use them only if most of the table is large values.
 CREATE OR REPLACE FUNCTION slicerelay.find_pair_queries(null_row anyelement) RETURNS text[] LANGUAGE plpgsql IMMUTABLE
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN slicerelay.build_pair_queries((SELECT typrelid FROM pg_type WHERE oid = pg_typeof(null_row)));
+    RETURN (SELECT slicerelay.build_pair_queries(oid) FROM pg_class
+        WHERE oid = slicerelay.find_relation(null_row) AND pg_relation_size(reltoastrelid) > 4 * pg_relation_size(oid));
+END $$;
+
+CREATE OR REPLACE FUNCTION slicerelay.find_row_query(null_row anyelement) RETURNS text LANGUAGE plpgsql IMMUTABLE
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN CASE WHEN slicerelay.has_only_own_rows(null_row) THEN (slicerelay.build_pair_queries(slicerelay.find_relation(null_row)))[3] END;
 END $$;

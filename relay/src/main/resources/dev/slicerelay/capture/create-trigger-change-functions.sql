@@ -89,6 +89,7 @@ DECLARE
     trigger_relation regclass;
     trigger_name text;
     trigger_operation text;
+    trigger_definition text;
     original_versions text[];
     has_statement_triggers boolean;
     other_partition regclass := (SELECT slicerelay.list_relations(root) EXCEPT SELECT slicerelay.list_owned_relations(root) LIMIT 1);
@@ -119,11 +120,19 @@ BEGIN
         PERFORM slicerelay.execute_ddl(format(
             'CREATE OR REPLACE TRIGGER %I AFTER TRUNCATE ON %s EXECUTE FUNCTION slicerelay.ignore_statement()', trigger_name, trigger_relation));
     END LOOP;
-    FOR trigger_operation IN SELECT unnest('{insert, update, delete}'::text[]) WHERE has_statement_triggers LOOP
-        PERFORM slicerelay.execute_ddl(format(
-            'CREATE OR REPLACE TRIGGER slicerelay_capture_%s_%2$s AFTER %2$s ON %s REFERENCING %s %s EXECUTE FUNCTION slicerelay.capture_%2$s_%6$s()',
-            root::oid, trigger_operation, root, CASE WHEN trigger_operation <> 'insert' THEN 'OLD TABLE old_rows' END,
-            CASE WHEN trigger_operation <> 'delete' THEN 'NEW TABLE new_rows' END, slicerelay.get_trigger_level(root)));
+    -- They always fire, because session_replication_role can change between a statement's rows and its end. PostgreSQL refuses a parent for a
+    -- table that has a row trigger with a transition table, which is the only purpose of the guard.
+    FOR trigger_operation, trigger_definition IN
+        SELECT * FROM (VALUES
+            ('insert', 'INSERT ON %s REFERENCING NEW TABLE new_rows EXECUTE FUNCTION slicerelay.capture_insert_%s()'),
+            ('update', 'UPDATE ON %s REFERENCING OLD TABLE old_rows NEW TABLE new_rows EXECUTE FUNCTION slicerelay.capture_update_%s()'),
+            ('delete', 'DELETE ON %s REFERENCING OLD TABLE old_rows EXECUTE FUNCTION slicerelay.capture_delete_%s()'),
+            ('guard', 'DELETE ON %s REFERENCING OLD TABLE old_rows FOR EACH ROW WHEN (false) EXECUTE FUNCTION slicerelay.capture_guard()')
+        ) definitions WHERE has_statement_triggers
+    LOOP
+        trigger_name := concat_ws('_', 'slicerelay_capture', root::oid, trigger_operation);
+        PERFORM slicerelay.execute_ddl(format('CREATE OR REPLACE TRIGGER %I AFTER %s; ALTER TABLE %s ENABLE ALWAYS TRIGGER %1$I',
+            trigger_name, format(trigger_definition, root, slicerelay.get_trigger_level(root)), root));
     END LOOP;
     FOR trigger_relation, trigger_name IN
         SELECT root::oid, unnest(coalesce(array_agg(name::text), ARRAY['slicerelay_capture_' || root::oid]))
@@ -131,7 +140,8 @@ BEGIN
         UNION SELECT id, name FROM slicerelay.list_relations(root) id JOIN slicerelay.capture_trigger ON relation = id AND NOT cloned
     LOOP
         PERFORM slicerelay.execute_ddl(format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s
-            FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, trigger_relation, slicerelay.get_trigger_level(root)));
+            FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s(%s)', trigger_name, trigger_relation, slicerelay.get_trigger_level(root),
+            CASE WHEN has_statement_triggers THEN 'doubtful' END));
         PERFORM slicerelay.execute_ddl(format('ALTER TABLE %s ENABLE %s TRIGGER %I',
             trigger_relation, CASE WHEN has_statement_triggers THEN 'REPLICA' ELSE 'ALWAYS' END, trigger_name));
     END LOOP;

@@ -51,9 +51,6 @@ DECLARE
                 old_image := NULL;
                 new_image := NULL;
             END;
-            IF pg_catalog.texteq(old_image, new_image) THEN
-                RETURN NULL;
-            END IF;
             IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image)) OPERATOR(pg_catalog.>) 1950 THEN
                 PERFORM slicerelay.append_large_record(segment::pg_catalog.int4, TG_RELID, old_image, new_image);
                 RETURN NULL;
@@ -61,9 +58,34 @@ DECLARE
             %s
             RETURN NULL;
         END $sql$, read_segment, format(insert_tuple, 'TG_RELID, old_image, new_image'));
+    -- Format argument: the test for the settings. Beside statement triggers, the row trigger has an argument. It cannot know whether they also
+    -- record its row, so it writes a question mark, which makes relays look up the key. The object id that the planner derives from OLD makes
+    -- the plan depend on the table, so that DDL replaces the query.
     format_images text := $sql$
-        old_image := pg_catalog.textin(pg_catalog.record_out(OLD));
-        new_image := pg_catalog.textin(pg_catalog.record_out(NEW));$sql$;
+        IF %1$s AND pg_catalog.int4eq(TG_NARGS, 0) AND (pg_catalog.int4gt(pg_catalog.int4smaller(
+            pg_catalog.pg_column_size(OLD), pg_catalog.pg_column_size(NEW)), 2000) OR pg_catalog.record_image_eq(OLD, NEW)) IS NOT TRUE
+        THEN
+            old_image := pg_catalog.textin(pg_catalog.record_out(OLD));
+            new_image := pg_catalog.textin(pg_catalog.record_out(NEW));
+        ELSIF pg_catalog.record_image_eq(OLD, NEW) THEN
+            RETURN NULL;
+        ELSE
+            DECLARE
+                pair_query pg_catalog.text := CASE WHEN pg_catalog.texteq(TG_OP, 'UPDATE') AND %1$s
+                    AND pg_catalog.oideq(slicerelay.find_relation(CASE WHEN false THEN OLD END), TG_RELID)
+                    THEN slicerelay.find_row_query(CASE WHEN false THEN OLD END) END;
+            BEGIN
+                IF pair_query IS NOT NULL THEN
+                    EXECUTE pair_query INTO old_image, new_image USING OLD, NEW;
+                ELSE
+                    old_image := slicerelay.format_row(OLD);
+                    new_image := slicerelay.format_row(NEW);
+                END IF;
+                IF pg_catalog.int4gt(TG_NARGS, 0) THEN
+                    old_image := pg_catalog.textcat('?', coalesce(old_image, new_image));
+                END IF;
+            END;
+        END IF;$sql$;
     -- The pack of the first 256 rows. The cast truncates a row to 32,768 characters, which bounds the memory.
     first_pack text := $sql$pg_catalog.array_to_string(ARRAY(SELECT (image.*)::varchar(32768) FROM %s_rows image LIMIT 256), '')$sql$;
     -- The arguments of format: the query of the packs, their length, the test for a change, one pack, the opening of cursors,
@@ -224,14 +246,11 @@ BEGIN
     -- Dropping a trigger waits for the table's readers, and giving it this function does not.
     EXECUTE format(template, 'ignore_statement', '', 'BEGIN RETURN NULL; END');
 
-    EXECUTE format(template, 'capture_1', '', format(row_body, format($sql$
-        IF %s THEN
-            %s
-        ELSE
-            old_image := slicerelay.format_row(OLD);
-            new_image := slicerelay.format_row(NEW);
-        END IF;$sql$, has_usual_settings, format_images)));
-    EXECUTE format(template, 'capture_2', all_settings, format(row_body, format_images));
+    -- Its trigger never fires. See create_trigger.
+    EXECUTE format(template, 'capture_guard', '', 'BEGIN RETURN NULL; END');
+
+    EXECUTE format(template, 'capture_1', '', format(row_body, format(format_images, has_usual_settings)));
+    EXECUTE format(template, 'capture_2', all_settings, format(row_body, format(format_images, 'true')));
     -- Virtual generated columns are NULL in OLD and NEW. The writer's snapshot may predate DDL on the table, whereas
     -- the functions in HAVING read the current catalog. If the two differ in a column, query is NULL and EXECUTE fails.
     -- If the row has more columns than the snapshot lists, the UNION fails.
@@ -256,5 +275,6 @@ BEGIN
         BEGIN
             IF TG_OP <> 'INSERT' THEN EXECUTE query INTO STRICT old_image USING OLD; END IF;
             IF TG_OP <> 'DELETE' THEN EXECUTE query INTO STRICT new_image USING NEW; END IF;
+            IF old_image = new_image THEN RETURN NULL; END IF;
         END;$sql$));
 END $$;

@@ -1,17 +1,22 @@
--- The trigger functions. operation is '' for one of a row trigger, and NULL for the one that records nothing.
+-- The trigger functions. operation is '' for those of the row trigger, and NULL for the one of a surplus trigger.
 CREATE OR REPLACE VIEW slicerelay.own_function AS
     SELECT oid AS id, substring(proname, '^capture_([a-z]*)') AS operation, substring(proname, '[0-9]$')::integer AS level
     FROM pg_proc
     WHERE proname = ANY ('{capture_1, capture_2, capture_3, capture_insert_1, capture_insert_2, capture_update_1, capture_update_2,
-            capture_delete_1, capture_delete_2, ignore_statement}')
+            capture_delete_1, capture_delete_2, capture_guard, ignore_statement}')
         AND pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'slicerelay');
 
 CREATE OR REPLACE VIEW slicerelay.own_trigger AS
     SELECT t.oid AS id, tgrelid AS relation, tgname AS name, operation, level, tgenabled AS firing_mode, tgparentid <> 0 AS cloned,
-        t.oid || '/' || t.xmin AS version
+        t.oid || '/' || t.xmin AS version, tgnargs > 0 AS has_argument
     FROM pg_trigger t JOIN slicerelay.own_function f ON f.id = tgfoid;
 
--- Whether a relation's statement triggers see every change outside replica sessions. A statement on a parent fires none of them, and
+-- The tables for which the rules of the latest catalog state have "capture: statement".
+CREATE TABLE IF NOT EXISTS slicerelay.statement_table (
+    relation oid PRIMARY KEY
+);
+
+-- Whether a relation's statement triggers see every change that SQL makes. A statement on a parent fires none of them, and
 -- earlier minor versions of PostgreSQL omit rows of MERGE from transition tables.
 CREATE OR REPLACE FUNCTION slicerelay.fires_statement_triggers(relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT current_setting('server_version_num')::integer <@ '{[150016, 160000), [160012, 170000), [170008, 180000), [180002,)}'::int4multirange
@@ -20,18 +25,18 @@ CREATE OR REPLACE FUNCTION slicerelay.fires_statement_triggers(relation oid) RET
 $$;
 
 -- Each row trigger, together with its relation's statement triggers. If there are any, the row trigger serves only replica sessions,
--- in which logical replication fires no statement trigger. enabled is whether they record each change once.
+-- in which logical replication fires no statement trigger. enabled is whether they record each change.
 CREATE OR REPLACE VIEW slicerelay.capture_trigger AS
     SELECT relation, name, level,
         CASE WHEN statements.versions IS NULL THEN firing_mode = 'A'
-            ELSE firing_mode = 'R' AND statements.is_complete AND slicerelay.fires_statement_triggers(relation) END AS enabled,
+            ELSE firing_mode = 'R' AND has_argument AND statements.is_complete AND slicerelay.fires_statement_triggers(relation) END AS enabled,
         cloned,
         CASE WHEN statements.versions IS NULL THEN version
             ELSE concat_ws('+', version, statements.versions, slicerelay.fires_statement_triggers(relation)) END AS version
     FROM slicerelay.own_trigger t, LATERAL (
         SELECT string_agg(version, '+' ORDER BY id) FILTER (WHERE operation <> '') AS versions,
-            count(*) = 4 AND count(DISTINCT operation) = 4
-                AND bool_and(operation = '' OR firing_mode = 'O' AND level = t.level AND name >= 'slicerelay') AS is_complete
+            count(*) = 5 AND count(DISTINCT operation) = 5
+                AND bool_and(operation = '' OR firing_mode = 'A' AND coalesce(level, t.level) = t.level AND name >= 'slicerelay') AS is_complete
         FROM slicerelay.own_trigger WHERE relation = t.relation AND operation IS NOT NULL
     ) statements
     WHERE operation = '';
@@ -98,7 +103,7 @@ $$;
 
 -- Whether a table is to have statement triggers. Transition tables lack virtual columns, and do not show which partition or child has a row.
 CREATE OR REPLACE FUNCTION slicerelay.needs_statement_triggers(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT slicerelay.fires_statement_triggers(root) AND slicerelay.get_trigger_level(root) < 3
+    SELECT root IN (TABLE slicerelay.statement_table) AND slicerelay.fires_statement_triggers(root) AND slicerelay.get_trigger_level(root) < 3
         AND NOT (SELECT relhassubclass FROM pg_class WHERE oid = root)
         AND (SELECT count(*) = count(*) FILTER (WHERE name >= 'slicerelay') AND count(*) <= 1
             FROM slicerelay.own_trigger WHERE relation = root AND operation = '')
@@ -106,5 +111,5 @@ $$;
 
 CREATE OR REPLACE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT slicerelay.has_trigger(root, slicerelay.get_trigger_level(root)) AND slicerelay.needs_statement_triggers(root)
-        = EXISTS (SELECT FROM slicerelay.own_trigger WHERE relation = root AND operation <> '')
+        = EXISTS (SELECT FROM slicerelay.own_trigger WHERE relation = root AND (operation <> '' OR has_argument))
 $$;

@@ -22,7 +22,7 @@ WITH RECURSIVE root AS (
         AND pronamespace = 'slicerelay'::regnamespace
 ), leaf AS MATERIALIZED (
     -- Only a table with statement triggers needs the view, which would take longer than the rest for thousands of partitions.
-    SELECT root_id, c.oid AS id, relfilenode, relnatts, uses_writer_settings, has_statement_triggers, CASE WHEN has_statement_triggers THEN (
+    SELECT root_id, c.oid AS id, relfilenode, relnatts, uses_writer_settings, CASE WHEN has_statement_triggers THEN (
         SELECT string_agg(coalesce(original_version, version), ',' ORDER BY name)
         FROM slicerelay.capture_trigger LEFT JOIN slicerelay.replaced_trigger USING (version) WHERE relation = c.oid
     ) ELSE array_to_string(row_versions, ',') END AS trigger_version
@@ -36,8 +36,6 @@ WITH RECURSIVE root AS (
 SELECT leaf.root_id, id, relfilenode, trigger_version, relnatts, attnum, number, base_type.type_id, a.xmin::text::bigint AS version,
     CASE WHEN uses_writer_settings AND NOT has_fixed_text THEN 'WRITER_DEPENDENT' ELSE text_form END AS text_form,
     CASE attgenerated WHEN 'v' THEN (SELECT oid FROM pg_attrdef WHERE adrelid = id AND adnum = attnum) END AS expression_id,
-    CASE WHEN has_statement_triggers THEN hashtextextended(
-        concat(a.*, (SELECT oid FROM pg_attrdef WHERE adrelid = id AND adnum = attnum)), 0) END AS definition_hash,
     -- No initial value is as long as this prefix.
     left(array_to_string(attmissingval, ''), 1001) AS missing_value
 FROM leaf JOIN pg_attribute a ON attrelid = id AND attnum > 0

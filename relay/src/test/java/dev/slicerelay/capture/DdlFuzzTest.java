@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The properties {@code ddlFuzz.firstSeed} and {@code ddlFuzz.seeds} choose the seeds, and {@code ddlFuzz.crashes} adds
  * crashes of the source. With two of three seeds, the feed is suspended between horizons, so that each batch spans several
- * statements. With the third it runs concurrently with them.
+ * statements. With the third it runs concurrently with them. Even seeds use statement triggers.
  */
 class DdlFuzzTest {
     private static final Logger LOG = LoggerFactory.getLogger(DdlFuzzTest.class);
@@ -79,7 +79,7 @@ class DdlFuzzTest {
         String name = (hasMigrations ? "migration_" : "seed_") + seed;
         Database database = server.createDatabase(name);
         database.execute(workload.generateSchema());
-        TestFeed.installRules(database, TestFeed.formatRules("t"));
+        TestFeed.installRules(database, seed % 2 == 0 ? TestFeed.formatStatementRules("t") : TestFeed.formatRules("t"));
         List<String> executedSteps = new ArrayList<>();
         try (Trial trial = new Trial(database, seed % 3 == 2)) {
             for (String step : workload.generateSteps()) {

@@ -23,7 +23,7 @@ class InstallerTest {
     private static final String OBJECT_COUNT = """
             SELECT (SELECT count(*) FROM pg_namespace WHERE nspname = 'slicerelay') + (SELECT count(*) FROM pg_trigger)""";
     private static final String LIST_TRIGGER_TABLES =
-            "SELECT DISTINCT tgrelid::regclass::text FROM pg_trigger WHERE tgrelid::regclass::text NOT LIKE 'slicerelay.%' ORDER BY 1";
+            "SELECT tgrelid::regclass::text FROM pg_trigger WHERE tgrelid::regclass::text NOT LIKE 'slicerelay.%' ORDER BY 1";
 
     private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
             CREATE TABLE unit (id integer PRIMARY KEY, secret text, name text); INSERT INTO unit VALUES (1, 's', 'a'), (2, 's', 'b');

@@ -13,9 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates whose records omit unchanged large values. */
+@ParameterizedClass
+@ValueSource(strings = {"row", "statement"})
+@Tag("postgres18")
 class LargeValueCaptureTest {
     private static final String COUNT_PARTIAL_PACKS =
             "SELECT count(*) FROM slicerelay.journal WHERE new_row LIKE '%~(%'";
@@ -26,11 +32,17 @@ class LargeValueCaptureTest {
             CREATE TABLE item (unused text, document text, id integer PRIMARY KEY, stock integer, scan bytea, number numeric);
             ALTER TABLE item DROP unused;
             INSERT INTO item SELECT generate_text(id), id, 0, generate_text(-id)::bytea FROM generate_series(1, 8) id;""");
+    private final String captureMode;
     private TestFeed feed;
+
+    LargeValueCaptureTest(String captureMode) {
+        this.captureMode = captureMode;
+    }
 
     @BeforeEach
     void startFeed() throws SQLException {
-        TestFeed.installRules(database, TestFeed.formatRules("item"));
+        TestFeed.installRules(
+                database, TestFeed.formatRules("item") + "tables: {item: {capture: " + captureMode + "}}");
         feed = TestFeed.start(database);
     }
 
@@ -44,12 +56,44 @@ class LargeValueCaptureTest {
         database.execute(
                 "UPDATE item SET stock = 1 WHERE id = 1; UPDATE item SET stock = 2 WHERE id IN (2, 3); UPDATE item SET stock = stock; UPDATE item SET stock = 3 WHERE false");
         feed.assertCopies();
-        assertThat(database.queryRows("SELECT new_row FROM slicerelay.journal"))
-                .containsExactlyInAnyOrder("~(,1,1,,)", "~(,2,2,,)~(,3,2,,)");
+        assertThat(database.queryRows("SELECT regexp_split_to_table(new_row, '(?<=[)])(?=~)') FROM slicerelay.journal"))
+                .containsExactlyInAnyOrder("~(,1,1,,)", "~(,2,2,,)", "~(,3,2,,)");
+        long partialPackCount = database.queryLong(COUNT_PARTIAL_PACKS);
 
         database.execute("UPDATE item SET id = -id");
         feed.assertCopies();
-        assertThat(database.queryLong(COUNT_PARTIAL_PACKS)).isEqualTo(2);
+        assertThat(database.queryLong(COUNT_PARTIAL_PACKS)).isEqualTo(partialPackCount);
+    }
+
+    @Test
+    void sessionKeepsOmittingValuesAfterColumnIsAdded() throws SQLException {
+        try (Connection writer = database.connect()) {
+            for (int count = 0; count < 10; count++) {
+                Sql.executeScript(writer, "UPDATE item SET stock = stock + 1 WHERE id = 1");
+            }
+            database.execute("ALTER TABLE item ADD added integer DEFAULT 7");
+            feed.assertCopies();
+            Sql.executeScript(writer, "UPDATE item SET added = 8 WHERE id = 1");
+        }
+
+        feed.assertCopies();
+        assertThat(database.queryRows("SELECT new_row FROM slicerelay.journal")).contains("~(,1,10,,,8)");
+    }
+
+    @Test
+    void copiesTableIfRecordOmitsColumnOfNewKey() throws SQLException {
+        database.execute("""
+                ALTER TABLE item ADD code text NOT NULL DEFAULT '';
+                UPDATE item SET code = left(generate_text(id), 1200); CREATE UNIQUE INDEX item_code ON item (code)""");
+        try (Connection writer = database.connect()) {
+            Sql.executeScript(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            database.execute("ALTER TABLE item DROP CONSTRAINT item_pkey, ADD PRIMARY KEY USING INDEX item_code");
+            feed.assertExact();
+            feed.sink.drainCopies();
+            Sql.executeScript(writer, "UPDATE item SET stock = 1 WHERE id = 1; COMMIT");
+        }
+
+        feed.assertCopies("item");
     }
 
     @Test

@@ -89,9 +89,6 @@ class ObsoleteRecordTest {
 
     @Test
     void rereadsKeysAfterWriteUnderRevertedType() {
-        // With statement triggers, a reverted type looks like a former parent. A table with a parent has a row trigger.
-        database.execute("CREATE TABLE base (); ALTER TABLE item INHERIT base");
-        feed.assertCopies("item");
         database.execute(
                 "ALTER TABLE item ALTER number TYPE oid; UPDATE item SET number = 4294967295; ALTER TABLE item ALTER number TYPE integer");
         feed.assertCopies();

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
@@ -8,6 +9,7 @@ import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,9 +17,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What statement triggers journal, and the changes that their transition tables miss or misattribute. */
+@Tag("postgres18")
 class StatementCaptureTest {
     private static final String COUNT_STATEMENT_TRIGGERS =
-            "SELECT count(*) FROM slicerelay.own_trigger WHERE relation = 'item'::regclass AND operation <> ''";
+            "SELECT count(*) FROM slicerelay.own_trigger WHERE relation = 'item'::regclass AND operation IN ('insert', 'update', 'delete')";
 
     private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
             CREATE TABLE item (id integer PRIMARY KEY, parent_id integer REFERENCES item ON DELETE CASCADE, image text);
@@ -26,7 +29,7 @@ class StatementCaptureTest {
 
     @BeforeEach
     void startFeed() throws SQLException {
-        TestFeed.installRules(database, TestFeed.formatRules("item"));
+        TestFeed.installRules(database, TestFeed.formatStatementRules("item"));
         feed = TestFeed.start(database);
     }
 
@@ -55,7 +58,7 @@ class StatementCaptureTest {
     @Test
     void capturesEveryShortestRow() throws SQLException {
         database.execute("CREATE TABLE tag (name text)");
-        TestFeed.installRules(database, TestFeed.formatRules("tag"));
+        TestFeed.installRules(database, TestFeed.formatStatementRules("tag"));
         for (int rowCount : List.of(255, 256, 257)) {
             database.execute("INSERT INTO tag SELECT NULL FROM generate_series(1, " + rowCount + ")");
         }
@@ -90,9 +93,8 @@ class StatementCaptureTest {
         feed.assertCopies("item");
     }
 
-    /** The server of this tag omits these rows from transition tables. */
+    /** Before 15.16 and 18.2, PostgreSQL omits these rows from transition tables. */
     @Test
-    @Tag("postgres18")
     void capturesMergeBesideOtherWritesOfItsTable() {
         assertChange("MERGE INTO item USING (VALUES (1)) s(k) ON id = k WHEN MATCHED THEN DELETE");
         assertChange("WITH first AS (INSERT INTO item VALUES (4))"
@@ -148,23 +150,53 @@ class StatementCaptureTest {
     }
 
     @Test
-    void copiesTableThatWasWrittenThroughParent() {
-        String inherit = "ALTER TABLE item INHERIT base; UPDATE base SET image = image || '!';";
-        assertChange("CREATE TABLE base (image text);" + inherit + "ALTER TABLE item NO INHERIT base", "item");
-        assertChange(inherit, "item");
-        assertChange("UPDATE base SET image = 'row trigger'");
+    void refusesParentUntilTheRulesReturnToRowTriggers() throws SQLException {
+        database.execute("CREATE TABLE base (); CREATE TABLE whole (LIKE item) PARTITION BY RANGE (id)");
+        for (String statement :
+                List.of("ALTER TABLE item INHERIT base", "ALTER TABLE whole ATTACH PARTITION item DEFAULT")) {
+            assertThatThrownBy(() -> database.execute(statement)).hasMessageContaining("prevents table \"item\"");
+        }
+
+        TestFeed.installRules(database, TestFeed.formatRules("item") + "tables: {item: {capture: row}}");
+        assertChange("ALTER TABLE item INHERIT base; DELETE FROM base");
     }
 
     @Test
-    void copiesTableThatWasWrittenAsPartition() {
+    void refusesInvalidEntries() {
+        database.execute("CREATE TABLE other (id integer)");
+        Map.of(
+                        "item: {capture: bulk}", "\"capture\" must be row or statement, found \"bulk\"",
+                        "other: {capture: statement}", "no rule reaches table other",
+                        "itme: {capture: row}", "itme")
+                .forEach((entry, message) -> assertThatThrownBy(() -> TestFeed.installRules(
+                                database, TestFeed.formatRules("item") + "tables: {" + entry + "}"))
+                        .hasMessageContaining(message));
+    }
+
+    @Test
+    void usesRowTriggerWhileTableHasParent() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("item"));
+        database.execute("CREATE TABLE base (image text); ALTER TABLE item INHERIT base");
+        TestFeed.installRules(database, TestFeed.formatStatementRules("item"));
+        assertChange("UPDATE base SET image = 'through parent'; ALTER TABLE item NO INHERIT base");
+
+        TestFeed.waitUntil(() -> database.queryLong(COUNT_STATEMENT_TRIGGERS) == 3);
+        assertChange("UPDATE item SET image = 'direct'");
+    }
+
+    @Test
+    void givesStatementTriggersToTableThatReplacesAnother() {
         assertChange("""
-                CREATE TABLE whole (LIKE item) PARTITION BY RANGE (id); ALTER TABLE whole ATTACH PARTITION item DEFAULT;
-                INSERT INTO whole VALUES (9); ALTER TABLE whole DETACH PARTITION item""", "item");
+                CREATE TABLE next (LIKE item INCLUDING ALL, FOREIGN KEY (parent_id) REFERENCES next); INSERT INTO next TABLE item;
+                DROP TABLE item; ALTER TABLE next RENAME TO item""", "item");
+
+        TestFeed.waitUntil(() -> database.queryLong(COUNT_STATEMENT_TRIGGERS) == 3);
+        assertChange("UPDATE item SET image = 'new'");
     }
 
     @Test
     void repairsEachStatementTrigger() {
-        for (String operation : List.of("insert", "update", "delete")) {
+        for (String operation : List.of("insert", "update", "delete", "guard")) {
             String name = database.queryRows(
                             "SELECT name FROM slicerelay.own_trigger WHERE relation = 'item'::regclass AND operation = '"
                                     + operation + "'")

@@ -79,6 +79,11 @@ public final class TestFeed implements AutoCloseable {
                 .collect(Collectors.joining("", "offices: branch\nrules:\n", ""));
     }
 
+    /** Returns rules that send {@code table} to all offices, and give it statement triggers. */
+    static String formatStatementRules(String table) {
+        return formatRules(table) + "tables: {" + table + ": {capture: statement}}\n";
+    }
+
     public static void installRules(Database database, String rules) throws SQLException {
         try (Source source = Source.open(database.jdbcUrl())) {
             new Installer(source).install(RulesFile.parse(rules));

@@ -26,6 +26,9 @@ final class StatementsCase extends BulkCase {
     @CommandLine.Option(names = "--partitioned", description = "Tables with four partitions.")
     private boolean isPartitioned;
 
+    @CommandLine.Option(names = "--statement-triggers", description = "Rules with \"capture: statement\".")
+    private boolean hasStatementTriggers;
+
     @Override
     void setUp(BulkCluster cluster) {
         for (String table : List.of("captured", "uncaptured")) {
@@ -49,7 +52,8 @@ final class StatementsCase extends BulkCase {
                                 : "")
                         + " FROM generate_series(1, " + rowCount + ") n) TO '" + cluster.resolveServerFile("rows.copy")
                         + "'");
-        cluster.startNodes("  - {table: captured, office_column: branch_id}\n");
+        cluster.startNodes("  - {table: captured, office_column: branch_id}\n"
+                + (hasStatementTriggers ? "tables: {captured: {capture: statement}}\n" : ""));
     }
 
     @Override

@@ -70,9 +70,6 @@ final class DecisionTable {
         if (!oldLeaf.triggerVersion().equals(newLeaf.triggerVersion())) {
             return Optional.of("its trigger was disabled or dropped");
         }
-        if (newLeaf.mayHaveHadParent(oldLeaf)) {
-            return Optional.of("it may have been written through a parent table");
-        }
         if (hasAlteredType) {
             return Optional.of("an enum label was renamed or a composite type altered");
         }

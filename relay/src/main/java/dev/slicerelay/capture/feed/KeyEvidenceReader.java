@@ -168,8 +168,7 @@ final class KeyEvidenceReader {
 
     private static boolean hasOneRecordPerWrite(RecordLayouts layouts) {
         return layouts.before().triggerVersion().equals(layouts.after().triggerVersion())
-                && layouts.after().countTriggers() == 1
-                && !layouts.after().mayHaveHadParent(layouts.before());
+                && layouts.after().countTriggers() == 1;
     }
 
     /** A column that a rule uses passes its id to the column that takes its name. */

@@ -7,6 +7,7 @@ import dev.slicerelay.capture.LeafRelation;
 import dev.slicerelay.capture.TableFingerprint;
 import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -138,15 +139,30 @@ public final class RecordDecoder {
             requireRead(leaf, images.newRow(), xid, reads);
             return new ChangeRecord(leaf, null, null, false);
         }
+        if (isPartial && newImage != null && lacksKeyValue(leaf, newImage)) {
+            reads.requireCopy(relations.get(leaf), "one of its records omits a column that has become part of its key");
+            return new ChangeRecord(leaf, null, null, false);
+        }
         return new ChangeRecord(leaf, oldImage, newImage, freesKey, isPartial);
+    }
+
+    private boolean lacksKeyValue(int leaf, byte[] image) {
+        int tableIndex = relations.get(leaf).table();
+        RowReader row = getReaders(tableIndex)[0].wrap(image);
+        return schema.getTable(tableIndex).keyColumns().stream().anyMatch(row::isNull);
+    }
+
+    private RowReader[] getReaders(int tableIndex) {
+        List<Column> columns = schema.getTable(tableIndex).columns();
+        return readers.computeIfAbsent(
+                tableIndex, (int _) -> new RowReader[] {new RowReader(columns), new RowReader(columns)});
     }
 
     /** Returns whether the update changes the key. */
     private boolean addKeyUpdate(int leaf, byte[] oldImage, byte[] newImage, KeyUpdates keyUpdates) {
         int tableIndex = relations.get(leaf).table();
         Table table = schema.getTable(tableIndex);
-        RowReader[] rows = readers.computeIfAbsent(tableIndex, (int _) ->
-                new RowReader[] {new RowReader(table.columns()), new RowReader(table.columns())});
+        RowReader[] rows = getReaders(tableIndex);
         return keyUpdates.addRecord(table, rows[0].wrap(oldImage), rows[1].wrap(newImage));
     }
 

@@ -3,6 +3,7 @@ package dev.slicerelay.rules.catalog;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.rules.SourceReceipts;
 import dev.slicerelay.rules.catalog.TableIdentity.QualifiedName;
+import dev.slicerelay.rules.syntax.CaptureMode;
 import dev.slicerelay.rules.syntax.RemovalLimit;
 import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.rules.syntax.WriteEntry;
@@ -46,7 +47,8 @@ public final class CatalogScope {
                                 .flatMap(entry -> entry instanceof WriteEntry.TableEntry table
                                         ? Stream.of(table.table())
                                         : Stream.empty()),
-                        file.getRemovalLimits().stream().map(RemovalLimit::getTable))
+                        file.getRemovalLimits().stream().map(RemovalLimit::getTable),
+                        file.getCaptureModes().stream().map(CaptureMode::table))
                 .flatMap(tableNames -> tableNames)
                 .forEach(name -> names.add(name.text()));
         if (file.hasWrites()) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param tablesAwaitingInit the referenced tables that offices do not receive until init has reached them
  * @param columnsAwaitingInit the new columns of tables with exclude_columns, as {@code table.column}
  * @param excludedTableIds the tables that the rules file excludes
+ * @param statementRelationIds the object ids of the tables that have {@code capture: statement}
  * @param writableNames the tables under {@code writes}, with the columns that operations may name
  */
 public record Compilation(
@@ -36,6 +37,7 @@ public record Compilation(
         List<String> tablesAwaitingInit,
         List<String> columnsAwaitingInit,
         Set<Long> excludedTableIds,
+        Set<Long> statementRelationIds,
         List<DeliveredTable> writableNames) {
     /** Returns whether this compilation follows the same foreign keys as the one that gave {@code otherBindings}. */
     public boolean hasReferencesOf(String otherBindings) {

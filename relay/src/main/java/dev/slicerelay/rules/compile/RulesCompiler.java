@@ -23,6 +23,7 @@ import dev.slicerelay.rules.catalog.SourceTable;
 import dev.slicerelay.rules.catalog.SourceTable.Reference;
 import dev.slicerelay.rules.catalog.TableIdentity;
 import dev.slicerelay.rules.compile.Identities.TableColumn;
+import dev.slicerelay.rules.syntax.CaptureMode;
 import dev.slicerelay.rules.syntax.Name;
 import dev.slicerelay.rules.syntax.Refusals;
 import dev.slicerelay.rules.syntax.RemovalLimit;
@@ -65,6 +66,7 @@ public final class RulesCompiler {
     private final WhereCompiler whereCompiler;
     private final WriteBinder writes;
     private final Map<Reference, ForeignKey.Where> wheres = new HashMap<>();
+    private final Set<Long> statementRelationIds = new HashSet<>();
     private final Refusals refusals = new Refusals();
     /** The rules whose tables exist. */
     private final List<RuleEntry> entries = new ArrayList<>();
@@ -202,6 +204,7 @@ public final class RulesCompiler {
             compileReferenceWhere(key).ifPresent(where -> wheres.put(key, where));
         }
         file.getRemovalLimits().forEach(limit -> refusals.runStep(() -> bindRemovalLimit(limit, builder)));
+        file.getCaptureModes().forEach(mode -> refusals.runStep(() -> bindCaptureMode(mode)));
         exclusions.requireOmittedColumnsExcluded(refusals);
         refusals.requireNone();
         resolver.keepUnresolvedBindings();
@@ -271,6 +274,7 @@ public final class RulesCompiler {
                 followedKeys.listTablesAwaitingInit(builder.getTableIds()),
                 approvals.listColumnsAwaitingInit(table -> builder.getTableIndex(table) >= 0),
                 excluded.getTableIds(),
+                Set.copyOf(statementRelationIds),
                 writes.listNames(excluded));
     }
 
@@ -445,6 +449,23 @@ public final class RulesCompiler {
         output.writeList(signatures, output::writeString);
 
         return Hashing.hashBytes(output.toByteArray());
+    }
+
+    private void bindCaptureMode(CaptureMode mode) {
+        resolver.resolveUnlessDropped(mode.table()).ifPresent(table -> {
+            boolean isCaptured = builder.getTableIndex(table) >= 0
+                    || table.id()
+                            == resolver.resolveTable(file.getOfficesTable()).id();
+            if (!isCaptured && !resolver.followsBindings()) {
+                throw new RulesException(
+                        mode.table().line(),
+                        CaptureMode.KEY + " has no effect, because no rule reaches table "
+                                + mode.table().text());
+            }
+            if (isCaptured && mode.usesStatementTriggers()) {
+                statementRelationIds.add(identities.getIdentity(table.id()).relationId());
+            }
+        });
     }
 
     private void bindRemovalLimit(RemovalLimit limit, SchemaBuilder builder) {

@@ -31,6 +31,7 @@ public final class RulesFile {
     private final List<ReferenceEntry> references;
     private final List<Exclusion> exclusions;
     private final List<RemovalLimit> removalLimits;
+    private final List<CaptureMode> captureModes;
     private final List<WriteEntry> writes;
 
     RulesFile(
@@ -42,6 +43,7 @@ public final class RulesFile {
             List<ReferenceEntry> references,
             List<Exclusion> exclusions,
             List<RemovalLimit> removalLimits,
+            List<CaptureMode> captureModes,
             List<WriteEntry> writes) {
         this.text = text;
         this.officesTable = officesTable;
@@ -51,6 +53,7 @@ public final class RulesFile {
         this.references = references;
         this.exclusions = exclusions;
         this.removalLimits = removalLimits;
+        this.captureModes = captureModes;
         this.writes = writes;
     }
 
@@ -142,6 +145,10 @@ public final class RulesFile {
 
     public List<Exclusion> getExclusions() {
         return exclusions;
+    }
+
+    public List<CaptureMode> getCaptureModes() {
+        return captureModes;
     }
 
     public List<RemovalLimit> getRemovalLimits() {

@@ -37,13 +37,17 @@ public final class RulesParser {
             .toList();
     private static final List<String> EXCLUSION_KEYS =
             Stream.of(ExclusionKind.values()).map(ExclusionKind::getKey).toList();
-    private static final List<String> TABLE_KEYS =
-            Stream.concat(EXCLUSION_KEYS.stream(), Stream.of(RemovalLimit.KEY)).toList();
+    private static final List<String> TABLE_KEYS = Stream.concat(
+                    EXCLUSION_KEYS.stream(), Stream.of(RemovalLimit.KEY, CaptureMode.KEY))
+            .toList();
     private static final List<String> RULE_KEYS = Stream.concat(
                     Stream.of("table", "via", "where"), SELECTOR_KEYS.stream())
             .toList();
 
     private final Refusals refusals = new Refusals();
+    private final List<Exclusion> exclusions = new ArrayList<>();
+    private final List<RemovalLimit> limits = new ArrayList<>();
+    private final List<CaptureMode> captureModes = new ArrayList<>();
     private int whereCount;
 
     private RulesParser() {}
@@ -72,15 +76,22 @@ public final class RulesParser {
         List<ReferenceEntry> references = readList(fields.get("references"), "references", this::readReference);
         List<WriteEntry> writes = readList(fields.get("writes"), "writes", WriteEntry::readEntry);
         Node tables = fields.get("tables");
-        List<Exclusion> exclusions = new ArrayList<>();
-        List<RemovalLimit> limits = new ArrayList<>();
         if (tables != null) {
             readMapping(tables, "\"tables\"")
-                    .forEach((table, node) -> refusals.runStep(() -> readTableEntry(table, node, exclusions, limits)));
+                    .forEach((table, node) -> refusals.runStep(() -> readTableEntry(table, node)));
         }
         refusals.requireNone();
         return new RulesFile(
-                text, offices, identityColumn, regionColumn, entries, references, exclusions, limits, writes);
+                text,
+                offices,
+                identityColumn,
+                regionColumn,
+                entries,
+                references,
+                exclusions,
+                limits,
+                captureModes,
+                writes);
     }
 
     private <T> List<T> readList(@Nullable Node node, String key, Function<Node, T> readElement) {
@@ -196,14 +207,18 @@ public final class RulesParser {
         return Boolean.parseBoolean(text);
     }
 
-    private static void readTableEntry(Name table, Node node, List<Exclusion> exclusions, List<RemovalLimit> limits) {
+    private void readTableEntry(Name table, Node node) {
         String description = "the entry of table " + table.text();
         Map<String, Node> fields = readFields(node, description, TABLE_KEYS);
         Node limit = fields.remove(RemovalLimit.KEY);
         if (limit != null) {
             limits.add(new RemovalLimit(table, readName(limit, RemovalLimit.KEY)));
         }
-        if (limit == null || !fields.isEmpty()) {
+        Node capture = fields.remove(CaptureMode.KEY);
+        if (capture != null) {
+            captureModes.add(CaptureMode.parseMode(table, readName(capture, CaptureMode.KEY)));
+        }
+        if ((limit == null && capture == null) || !fields.isEmpty()) {
             exclusions.add(readExclusion(table, node, description, fields));
         }
     }

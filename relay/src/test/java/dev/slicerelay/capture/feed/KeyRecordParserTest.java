@@ -119,7 +119,6 @@ class KeyRecordParserTest {
                 IntStream.of(numbers)
                         .mapToObj(number -> ControlJson.parseValue(
                                 "[" + number + "," + number + ",25,\"VERIFIABLE\",0,1,null]", Attribute.class))
-                        .toList(),
-                List.of());
+                        .toList());
     }
 }

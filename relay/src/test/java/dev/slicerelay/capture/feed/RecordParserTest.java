@@ -89,7 +89,7 @@ class RecordParserTest {
                 .mapToObj(number -> ControlJson.parseValue(
                         "[" + number + "," + number + ",25,\"VERIFIABLE\",0,1,null]", Attribute.class))
                 .toList();
-        Leaf leaf = new Leaf(1, "1", COLUMNS.size(), attributes, List.of());
+        Leaf leaf = new Leaf(1, "1", COLUMNS.size(), attributes);
         return new RecordParser(SCHEMA, 0, new RecordLayouts(leaf, leaf, new LabelHistory(0, Map.of())));
     }
 }

@@ -64,9 +64,7 @@ class SourceDdlTest {
                     () -> owner.queryRows("TABLE slicerelay.journal").isEmpty());
         }
 
-        assertThat(owner.queryRows("TABLE ddl_log"))
-                .containsExactlyInAnyOrder(
-                        "CREATE TRIGGER", "CREATE TRIGGER", "CREATE TRIGGER", "CREATE TRIGGER", "ALTER TABLE");
+        assertThat(owner.queryRows("TABLE ddl_log")).containsExactlyInAnyOrder("CREATE TRIGGER", "ALTER TABLE");
         cluster.getRelays().getFirst().stop();
         owner.execute("ALTER TABLE ddl_log ADD CONSTRAINT keeps_schemas CHECK (tag <> 'DROP SCHEMA')");
         assertThat(OwnedSource.runCommand(owner, "uninstall").stderr()).contains("keeps_schemas");
@@ -118,8 +116,6 @@ class SourceDdlTest {
         restoreTrigger("slicerelay_capture_1");
         fixture.installRules(OwnedSource.RULES);
         assertThat(listCustomerTriggers()).containsExactly("slicerelay_capture_1");
-        assertThat(owner.queryLong("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customer'::regclass"))
-                .isLessThanOrEqualTo(4);
 
         cluster.startRelay();
         cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -149,9 +145,8 @@ class SourceDdlTest {
         owner.execute("ALTER TABLE customer ENABLE ALWAYS TRIGGER " + name);
     }
 
-    /** Returns the names of the row triggers. */
     private List<String> listCustomerTriggers() {
-        return owner.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'customer'::regclass AND tgtype & 1 = 1");
+        return owner.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'customer'::regclass");
     }
 
     private String readStatus() {

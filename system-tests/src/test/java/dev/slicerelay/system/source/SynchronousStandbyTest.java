@@ -48,7 +48,8 @@ class SynchronousStandbyTest {
 
         setStandbyNames("");
         init.join();
-        assertThat(owner.queryRows("SELECT new_row FROM slicerelay.journal")).containsExactly("(1,1,Ada.)(2,2,Ben.)");
+        assertThat(owner.queryRows("SELECT new_row FROM slicerelay.journal"))
+                .containsExactlyInAnyOrder("(1,1,Ada.)", "(2,2,Ben.)");
     }
 
     @Test
