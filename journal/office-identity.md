@@ -45,7 +45,7 @@ was created.
 | **A digest in the token, and a confirmation that is not durable** | The token is paused from the moment of the restore, until the row or an operator confirms it. |
 
 It costs one more entry for each token, and a `token reinstate` after a restore that loses both a token and an earlier update of its row. Neither applies
-under an `identity_column`. Tokens of source format 6 have no digest, and keep the rule of release 0.3.0.
+under an `identity_column`. Source format 6 recorded no row for a token, so such a token has a digest that no row matches: it is confirmed in every history that contains it, and paused in one that has lost it.
 
 `token reinstate --office` had a similar hole: its first run took the latest branch, and its second the one before. It now does nothing beside an active
 token, where `--id` names the token.

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record OfficeClaim(
         @Nullable String identity, @Nullable String rowDigest) {
+    /**
+     * The {@code rowDigest} of a token of format 6, which recorded no row for it. No row has this digest, so a history that has lost such a
+     * token pauses it.
+     */
+    public static final String UNKNOWN_DIGEST = "unknown";
+
     /** An office of the source, with the claim that a new token gets. */
     public record Office(OfficeClaim claim, boolean hasRow) {}
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlJson;
 import dev.slicerelay.control.KnownPolicy;
+import dev.slicerelay.control.OfficeClaim;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ChecksummedFiles;
 import dev.slicerelay.model.MalformedDataException;
@@ -134,7 +135,7 @@ public final class EarlierFiles {
         return identity -> List.of(new StoredToken(
                         createdMicros,
                         isSuspended ? "replaced" : identity,
-                        null,
+                        OfficeClaim.UNKNOWN_DIGEST,
                         generation,
                         hash,
                         fingerprint,

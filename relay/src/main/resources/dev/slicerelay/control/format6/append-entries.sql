@@ -2,7 +2,6 @@
 DO $$
 DECLARE
     entry record;
-    row_identity text;
 BEGIN
     FOR entry IN
         SELECT *, "officeId" AS office, split_part(key, '/', 2) AS token_key
@@ -27,17 +26,14 @@ BEGIN
                 rotation_nonce = coalesce((entry.value ->> 'nextNonce')::uuid, CASE secret_hash WHEN entry.value ->> 'hash' THEN rotation_nonce END)
             WHERE uid = entry.key::uuid AND 2 * secret_generation + (next_secret_hash IS NOT NULL)::integer <= entry.version;
             CONTINUE WHEN EXISTS (SELECT FROM slicerelay.credential WHERE uid = entry.key::uuid);
-            -- A new token has no identity yet. A lost one is suspended unless its row is still there. This format cannot confirm a rowDigest.
-            SELECT coalesce(insertion_id::text, '') INTO row_identity FROM slicerelay.office_row, slicerelay.office_table
-            WHERE id = slicerelay.normalize_office_id(entry.office, key_form) AND coalesce(deleted_horizon, omitted_horizon) IS NULL;
+            -- A new token has no identity yet. A lost one is paused, because this format cannot prove that its branch has the id.
             INSERT INTO slicerelay.credential (id, uid, office_id, secret_generation, secret_hash, fingerprint, next_secret_hash, rotation_nonce,
                 created_at, absent_since, first_horizon, observed_horizon)
             OVERRIDING SYSTEM VALUE
             SELECT setval('slicerelay.credential_id_seq', greatest(nextval('slicerelay.credential_id_seq'), (SELECT max(id) + 1 FROM slicerelay.credential))),
                 entry.key::uuid, entry.office, (entry.value ->> 'generation')::bigint, entry.value ->> 'hash', entry.value ->> 'fingerprint',
                 entry.value ->> 'nextHash', (entry.value ->> 'nextNonce')::uuid, to_timestamp((entry.value ->> 'createdMicros')::bigint / 1e6),
-                CASE WHEN entry.value ->> 'identity' <> coalesce(row_identity, 'absent') OR entry.value ->> 'rowDigest' IS NOT NULL
-                    THEN slicerelay.get_reuse_marker() END, horizon, horizon
+                CASE WHEN entry.value ->> 'identity' IS NOT NULL THEN slicerelay.get_reuse_marker() END, horizon, horizon
             FROM slicerelay.find_present_horizon() horizon;
         WHEN 'rotation' THEN
             UPDATE slicerelay.credential SET rotation_nonce = coalesce(rotation_nonce, (entry.value ->> 'nonce')::uuid)

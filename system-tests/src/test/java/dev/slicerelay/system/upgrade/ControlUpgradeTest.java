@@ -124,8 +124,7 @@ class ControlUpgradeTest {
     @ValueSource(booleans = {false, true})
     void returnsWhatThePreviousReleaseSaved(boolean isRaisedFirst) {
         fleet.allowWarning("has lost the rules");
-        CONTROL_TABLES.forEach(
-                table -> source.execute("CREATE TABLE backup_" + table + " AS TABLE slicerelay." + table));
+        backUpControlTables();
         RelayProcess relay = fleet.startRelay(PREVIOUS);
         fleet.runInit(PREVIOUS, RULES + "tables: {customer: {exclude_columns: [name]}}")
                 .requireSuccess();
@@ -137,9 +136,7 @@ class ControlUpgradeTest {
         runCommand(PREVIOUS, "pause", "--office", "2");
         office.stop();
         relay.stop();
-        CONTROL_TABLES.forEach(table -> source.execute("SET session_replication_role = replica; DELETE FROM slicerelay."
-                + table + "; INSERT INTO slicerelay." + table + " OVERRIDING SYSTEM VALUE TABLE backup_" + table));
-        source.execute("UPDATE slicerelay.epoch SET id = id # 1; UPDATE slicerelay.horizon SET epoch = epoch # 1");
+        restoreControlTables();
         if (isRaisedFirst) {
             fleet.runInit(CURRENT, RULES).requireSuccess();
         }
@@ -155,6 +152,39 @@ class ControlUpgradeTest {
                 .contains(Token.readFile(office.getTokenFile()).fingerprint());
         assertThat(source.queryRows("SELECT office_id FROM slicerelay.office_pause WHERE paused"))
                 .containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostTokenIsPausedBecauseItsIdMayHavePassedToAnotherBranch(boolean isRaisedFirst) {
+        fleet.allowWarning("revoked|accept-history|Capture is blocked");
+        createToken(PREVIOUS, "2");
+        backUpControlTables();
+        RelayProcess relay = fleet.startRelay(isRaisedFirst ? PREVIOUS : CURRENT);
+        source.execute("UPDATE branch SET city = 'Other' WHERE id = 1");
+        runCommand(PREVIOUS, "token", "revoke", "--office", "1");
+        createToken(PREVIOUS, "1");
+        OfficeProcess office = startOffice("1");
+        runCommand(CURRENT, "wait", "--office", "1");
+        office.stop();
+        relay.stop();
+        source.execute("UPDATE branch SET city = 'City 1' WHERE id = 1");
+        restoreControlTables();
+        if (isRaisedFirst) {
+            fleet.runInit(CURRENT, RULES).requireSuccess();
+        }
+
+        fleet.restartNode(relay, CURRENT);
+
+        await().atMost(ClusterFixture.TIMEOUT)
+                .untilAsserted(() -> assertThat(fixture.readJson("token", "list"))
+                        .map(token -> token.path("office").asText() + " paused: " + token.path("paused"))
+                        .containsExactlyInAnyOrder("1 paused: true", "2 paused: false"));
+        runCommand(CURRENT, "accept-history");
+        runCommand(CURRENT, "token", "reinstate", "--office", "1");
+        source.execute("UPDATE customer SET name = 'second'");
+        office.start();
+        awaitNames(office, "second");
     }
 
     @Test
@@ -189,6 +219,18 @@ class ControlUpgradeTest {
         awaitNames(active, "format 7");
         awaitNames(paused, "first");
         assertThat(listTokenFields("office")).containsExactly("2", "3");
+    }
+
+    private void backUpControlTables() {
+        CONTROL_TABLES.forEach(
+                table -> source.execute("CREATE TABLE backup_" + table + " AS TABLE slicerelay." + table));
+    }
+
+    /** Also starts another history, as a restore does. */
+    private void restoreControlTables() {
+        CONTROL_TABLES.forEach(table -> source.execute("SET session_replication_role = replica; DELETE FROM slicerelay."
+                + table + "; INSERT INTO slicerelay." + table + " OVERRIDING SYSTEM VALUE TABLE backup_" + table));
+        source.execute("UPDATE slicerelay.epoch SET id = id # 1; UPDATE slicerelay.horizon SET epoch = epoch # 1");
     }
 
     private List<String> listTokenFields(String name) {

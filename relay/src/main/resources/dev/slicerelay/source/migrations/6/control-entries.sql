@@ -1,17 +1,21 @@
 -- The tables of format 6 as rows of control_entry. Relays read this query on format 6, and the migration to format 7 stores its result.
 -- An entry whose row can vanish without a revocation is not durable.
 WITH token AS NOT MATERIALIZED (
-    SELECT c.*, coalesce(r.insertion_id::text, '') AS identity, absent_since = to_timestamp(1) AS is_replaced
+    SELECT c.*, coalesce(r.insertion_id::text, '') AS identity, absent_since = to_timestamp(1) AS is_replaced,
+        CASE WHEN absent_since = to_timestamp(1) THEN 'replaced' ELSE coalesce(r.insertion_id::text, '') END AS claimed_identity
     FROM slicerelay.credential c LEFT JOIN slicerelay.office_table ON true
     LEFT JOIN slicerelay.office_row r ON r.id = CASE key_form
         WHEN 'CASE_INSENSITIVE' THEN lower(office_id COLLATE "default") WHEN 'PADDED' THEN rtrim(office_id) ELSE office_id END
 )
 SELECT uid::text AS key, 'token' AS kind, 2 * secret_generation + (next_secret_hash IS NOT NULL)::integer AS version, office_id,
     true AS durable, jsonb_build_object(
-        'createdMicros', (extract(epoch FROM created_at) * 1000000)::bigint, 'identity', CASE WHEN is_replaced THEN 'replaced' ELSE identity END,
+        'createdMicros', (extract(epoch FROM created_at) * 1000000)::bigint, 'identity', claimed_identity, 'rowDigest', 'unknown',
         'generation', secret_generation, 'hash', secret_hash, 'fingerprint', fingerprint, 'nextHash', next_secret_hash,
         'nextNonce', CASE WHEN next_secret_hash IS NOT NULL THEN rotation_nonce END) AS value,
     first_horizon, id AS token_number, last_connected_at AS used_at
+FROM token
+-- See OfficeClaim.UNKNOWN_DIGEST.
+UNION ALL SELECT concat_ws('/', 'confirmation', uid, claimed_identity, 'unknown'), 'confirmation', 0, office_id, false, '{}', 0, NULL, NULL
 FROM token
 UNION ALL SELECT 'rotation/' || uid, 'rotation', 0, office_id, false, jsonb_build_object('nonce', rotation_nonce), 0, NULL, NULL
 FROM slicerelay.credential WHERE rotation_nonce IS NOT NULL
