@@ -22,6 +22,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [One control log in place of three merges](control-log.md)
 - [Office identity: declared, or else by updates alone](office-identity.md)
 - [A restore or a migration](restore-or-migration.md)
+- [Wrong answers that stay, and why no fix exists](remaining-wrong-answers.md)
 - [Sharing the source with its other users](source-coexistence.md)
 - [Compiling rules so that they equal PostgreSQL](rules-compiler.md)
 - [Definition changes without a rebuild](definition-changes.md)

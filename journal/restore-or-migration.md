@@ -33,11 +33,8 @@ A restore of the source includes the offices table. So capture waits if that and
 
 ## Known issues that stay
 
-- *A restore loses a pause that no relay saw.* The pause then exists nowhere: the restored source and every relay are byte for byte what they would be without it. `pause` says so when
-  no relay has saved it. Pausing the fleet at every `accept-history` would not cover a restore that needs none, as in this issue's test.
-- *A restore of some tables*: `pg_restore --clean` of one table runs the statements of a nightly reload, and leaves the same catalog and rows. A wait for the one
-  is a wait for the other, and an ordinary migration must need no command.
-- *A writable former primary*: [nothing reaches it](bugs/writable-former-primary.md).
+Three are [wrong answers](remaining-wrong-answers.md#after-a-restore-or-failover). Two are stalls:
+
 - *A second `accept-history`*: after a restart, an unknown lineage may be one that preceded the acceptance, or one that a later restore has lost. Only clocks of different
   histories could order the two, and [a fast one rewound offices](bugs/acceptance-under-fast-clock.md).
 - *A switchover that loses no change*: [the promoted server cannot know that a lost horizon was empty](bugs/lost-empty-horizon.md).

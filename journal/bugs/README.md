@@ -185,7 +185,6 @@
 - [A key that renumbered only unidentified rows was taken for a copy](unproven-key-copy.md)
 - [A trigger's upsert of a local column is discarded (open)](upsert-in-trigger.md)
 - [Three kinds of valid swap stayed parked](valid-swaps-stay-parked.md)
-- [A writable former primary keeps feeding its offices](writable-former-primary.md)
 - [Writes beside a key's swap made a copy count as a renumbering](copy-taken-for-renumbering.md)
 - [`explain` gives no answer while a long list of parked rows keeps changing](explain-beside-changing-list.md)
 - [An index on round() made an intact SQLite file count as damaged](intact-file-reported-damaged.md)
