@@ -1,9 +1,9 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.StatePublisher;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
-import dev.slicerelay.capture.PauseStore;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
+import dev.slicerelay.capture.policy.PauseStore;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;

@@ -1,7 +1,7 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.capture.Declaration;
-import dev.slicerelay.capture.Declarations;
+import dev.slicerelay.capture.policy.Declarations;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.capture.DeclaredKey;
+import dev.slicerelay.capture.policy.DeclaredKey;
 import dev.slicerelay.model.KeyDeclaration.Match;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.source.Source;

@@ -1,6 +1,6 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.capture.PendingDefinition;
+import dev.slicerelay.capture.status.PendingDefinition;
 import dev.slicerelay.model.Warning;
 import java.util.HexFormat;
 import java.util.List;

@@ -3,9 +3,9 @@ package dev.slicerelay.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.ReadOnlyRoles;
-import dev.slicerelay.capture.Installer;
-import dev.slicerelay.capture.PendingDefinition;
-import dev.slicerelay.capture.RulesImpact;
+import dev.slicerelay.capture.install.Installer;
+import dev.slicerelay.capture.install.RulesImpact;
+import dev.slicerelay.capture.status.PendingDefinition;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;

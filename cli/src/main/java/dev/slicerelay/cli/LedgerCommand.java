@@ -5,7 +5,7 @@ import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeLedger;
 import dev.slicerelay.admin.RelayCommands;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;

@@ -7,7 +7,7 @@ import dev.slicerelay.admin.OfficeExceptions;
 import dev.slicerelay.admin.OfficeExceptions.ReportedList;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayCommands;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;

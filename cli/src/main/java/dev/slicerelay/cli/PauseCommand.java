@@ -2,8 +2,8 @@ package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.SavedPauses;
-import dev.slicerelay.capture.PauseStore;
-import dev.slicerelay.capture.PendingDefinition;
+import dev.slicerelay.capture.policy.PauseStore;
+import dev.slicerelay.capture.status.PendingDefinition;
 import dev.slicerelay.protocol.DeviceId;
 import dev.slicerelay.source.Source;
 import java.sql.Connection;

@@ -1,9 +1,9 @@
 package dev.slicerelay.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
-import dev.slicerelay.capture.TableSampler;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
+import dev.slicerelay.capture.rows.TableSampler;
 import dev.slicerelay.closure.RelaySize;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Definition;

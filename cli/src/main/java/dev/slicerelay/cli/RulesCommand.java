@@ -1,6 +1,6 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.Map;

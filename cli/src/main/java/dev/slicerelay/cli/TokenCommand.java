@@ -2,7 +2,7 @@ package dev.slicerelay.cli;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.slicerelay.admin.OfficeIds;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;

@@ -1,7 +1,7 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.ReadOnlyRoles;
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.Map;

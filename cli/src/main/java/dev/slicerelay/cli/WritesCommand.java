@@ -1,7 +1,7 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.OfficeIds;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.writes.RejectedWrite;

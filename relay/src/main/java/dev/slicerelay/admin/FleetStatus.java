@@ -3,10 +3,10 @@ package dev.slicerelay.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.DeliveryPolicy;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.PauseStore;
-import dev.slicerelay.capture.PendingDefinition;
-import dev.slicerelay.capture.SourceStatus;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.horizon.PolicyReader;
+import dev.slicerelay.capture.status.PendingDefinition;
+import dev.slicerelay.capture.status.SourceStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.DeviceId;
@@ -96,7 +96,7 @@ public record FleetStatus(
                     .filter(PublishedState.OfficeRow::connected)
                     .collect(Collectors.groupingBy(office -> requireNonNull(office.relay()), Collectors.counting()));
             edges = EdgeStatus.readEdges(connection, relayRows, officeCounts);
-            policy = PauseStore.readPolicy(connection);
+            policy = PolicyReader.readPolicy(connection);
             pendingDefinition = PendingDefinition.findLatest(connection).orElse(null);
             effectivePolicy =
                     pendingDefinition == null ? policy : PendingDefinition.readLatestHorizonPolicy(connection);

@@ -2,7 +2,7 @@ package dev.slicerelay.admin;
 
 import static dev.slicerelay.io.Statements.quoteIdentifier;
 
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.security.TokenSummary;

@@ -1,7 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.History;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.closure.OfficeChangeCounts;
 import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.ConfigurationException;

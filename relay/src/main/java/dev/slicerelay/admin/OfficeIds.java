@@ -1,6 +1,6 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.DeviceId;

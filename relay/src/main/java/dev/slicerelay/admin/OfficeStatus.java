@@ -3,7 +3,7 @@ package dev.slicerelay.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.slicerelay.capture.DeliveryPolicy;
-import dev.slicerelay.capture.SourceStatus;
+import dev.slicerelay.capture.status.SourceStatus;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;

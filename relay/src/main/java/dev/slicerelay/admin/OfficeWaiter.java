@@ -2,10 +2,10 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
-import dev.slicerelay.capture.Horizons;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.PauseStore;
-import dev.slicerelay.capture.PendingDefinition;
+import dev.slicerelay.capture.horizon.Horizons;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.horizon.PolicyReader;
+import dev.slicerelay.capture.status.PendingDefinition;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.DeviceId;
@@ -277,7 +277,7 @@ public final class OfficeWaiter {
                     ? PublishedState.readOffices(connection, tokens)
                     : PublishedState.readOffices(connection, tokens, awaitedIds);
             relays = PublishedState.readRelays(connection);
-            policy = PauseStore.readPolicy(connection);
+            policy = PolicyReader.readPolicy(connection);
         }
         observeRelays(relays);
         History history = Installation.readHistory(source);

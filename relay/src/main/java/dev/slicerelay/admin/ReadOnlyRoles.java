@@ -3,7 +3,7 @@ package dev.slicerelay.admin;
 import static dev.slicerelay.admin.MonitorFunction.SCHEMA;
 import static dev.slicerelay.admin.SourceStateStore.loadStatement;
 
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;

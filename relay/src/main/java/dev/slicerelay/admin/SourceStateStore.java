@@ -1,8 +1,8 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.Poll;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.policy.PauseStore;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;

@@ -1,9 +1,9 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.capture.JournalPins;
-import dev.slicerelay.capture.JournalRotation;
-import dev.slicerelay.capture.Publications;
-import dev.slicerelay.capture.TablesAwaitingInit;
+import dev.slicerelay.capture.status.JournalPins;
+import dev.slicerelay.capture.status.JournalRotation;
+import dev.slicerelay.capture.status.Publications;
+import dev.slicerelay.capture.status.TablesAwaitingInit;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.SynchronousStandbys;
 import java.sql.Connection;

@@ -106,11 +106,11 @@ public record DeliveryPolicy(
                 declarations);
     }
 
-    DeliveryPolicy withDroppedKeyParentIds(Set<Long> tableIds) {
+    public DeliveryPolicy withDroppedKeyParentIds(Set<Long> tableIds) {
         return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds, declarations);
     }
 
-    DeliveryPolicy withDeclarations(List<Declaration> next) {
+    public DeliveryPolicy withDeclarations(List<Declaration> next) {
         return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, droppedKeyParentIds, next);
     }
 

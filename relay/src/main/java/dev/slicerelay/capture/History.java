@@ -34,7 +34,7 @@ public record History(
         this(lastHorizons, acceptedMicros, acceptedMicros, Set.of(), Set.of());
     }
 
-    static long getLineage(long epoch) {
+    public static long getLineage(long epoch) {
         return epoch >> Integer.SIZE;
     }
 
@@ -53,7 +53,7 @@ public record History(
     /**
      * Returns whether an office at {@code position} of another history may be reconciled with this one. Its lineage is unknown if
      * the source has lost the acceptance that began it, or if source schema 3 or 4 began its epoch, until
-     * {@link Installation#recordLostLineages} stores it.
+     * {@code Installation.recordLostLineages} stores it.
      */
     public boolean supersedesPosition(Position position) {
         return supersedesPosition(position, Long.MAX_VALUE);

@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.capture.TableSampler;
+import dev.slicerelay.capture.rows.TableSampler;
 import dev.slicerelay.io.ByteCounts;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.catalog.TableSize;

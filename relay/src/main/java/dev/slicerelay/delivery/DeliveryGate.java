@@ -1,7 +1,7 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.capture.DeclaredKey;
 import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.capture.policy.DeclaredKey;
 import dev.slicerelay.protocol.DeviceId;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.capture.DeclaredKey;
+import dev.slicerelay.capture.policy.DeclaredKey;
 import dev.slicerelay.keys.KeyTracer;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;

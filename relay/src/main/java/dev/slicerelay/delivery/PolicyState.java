@@ -3,8 +3,8 @@ package dev.slicerelay.delivery;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.slicerelay.capture.DeclaredKey;
 import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.capture.policy.DeclaredKey;
 import dev.slicerelay.protocol.DeviceId;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeExceptions;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.capture.History;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;

@@ -2,8 +2,8 @@ package dev.slicerelay.relay;
 
 import dev.slicerelay.admin.RelayOperations.Difference;
 import dev.slicerelay.admin.RelayOperations.DifferenceKind;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.SourceSlice;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.rows.SourceSlice;
 import dev.slicerelay.delivery.ComparedOffice;
 import dev.slicerelay.delivery.ComparisonSession;
 import dev.slicerelay.delivery.DeliveryHub;

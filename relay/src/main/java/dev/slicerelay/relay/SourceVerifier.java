@@ -1,7 +1,7 @@
 package dev.slicerelay.relay;
 
-import dev.slicerelay.capture.PinnedHorizon;
-import dev.slicerelay.capture.SourceSlice;
+import dev.slicerelay.capture.horizon.PinnedHorizon;
+import dev.slicerelay.capture.rows.SourceSlice;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.compare.DifferenceReport;
 import dev.slicerelay.ledger.window.SliceView;

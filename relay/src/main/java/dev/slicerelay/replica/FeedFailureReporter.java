@@ -1,7 +1,7 @@
 package dev.slicerelay.replica;
 
-import dev.slicerelay.capture.Retries;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.source.Retries;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,7 +1,6 @@
 package dev.slicerelay.replica;
 
 import dev.slicerelay.capture.ChangeSink;
-import dev.slicerelay.capture.Retries;
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.keys.KeyEvidence;
@@ -10,6 +9,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Retries;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;

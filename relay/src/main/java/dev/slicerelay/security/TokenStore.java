@@ -2,7 +2,7 @@ package dev.slicerelay.security;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.slicerelay.capture.OfficeTracking;
+import dev.slicerelay.capture.policy.OfficeTracking;
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.control.OfficeClaim;

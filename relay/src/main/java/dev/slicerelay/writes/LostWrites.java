@@ -1,7 +1,7 @@
 package dev.slicerelay.writes;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.delivery.ComparedOffice;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;

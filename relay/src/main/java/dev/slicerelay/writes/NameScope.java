@@ -2,7 +2,7 @@ package dev.slicerelay.writes;
 
 import static dev.slicerelay.writes.Rejection.quoteText;
 
-import dev.slicerelay.capture.WriteNames;
+import dev.slicerelay.capture.horizon.WriteNames;
 import dev.slicerelay.rules.DeliveredTable;
 import dev.slicerelay.rules.WriteRules;
 import dev.slicerelay.rules.WriteRules.CallableFunction;

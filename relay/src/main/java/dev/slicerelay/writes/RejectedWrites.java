@@ -2,7 +2,7 @@ package dev.slicerelay.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;

@@ -1,11 +1,11 @@
 package dev.slicerelay.writes;
 
-import dev.slicerelay.capture.CaptureConnections;
 import dev.slicerelay.capture.History;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.WriteNames;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.horizon.WriteNames;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.WriteRules;
+import dev.slicerelay.source.CaptureConnections;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.source.StatementPipeline;

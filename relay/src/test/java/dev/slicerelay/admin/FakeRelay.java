@@ -1,6 +1,6 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;

@@ -2,7 +2,7 @@ package dev.slicerelay.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.closure.OfficeChangeCounts;
 import dev.slicerelay.delivery.LargeDelivery;
 import dev.slicerelay.model.Position;

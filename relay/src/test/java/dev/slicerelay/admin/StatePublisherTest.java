@@ -3,7 +3,7 @@ package dev.slicerelay.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;

@@ -246,17 +246,17 @@ public final class RecordingSink implements ChangeSink {
     }
 
     /** Sets code that receives each delivery policy on the capture thread. */
-    void setPolicyHook(Consumer<DeliveryPolicy> hook) {
+    public void setPolicyHook(Consumer<DeliveryPolicy> hook) {
         policyHook = hook;
     }
 
     /** Makes every change of the definition need a rebuild. */
-    void refusePreparations() {
+    public void refusePreparations() {
         acceptsPreparations = false;
     }
 
     /** A value below 1 keeps preparations from completing. */
-    void setPreparedFraction(double fraction) {
+    public void setPreparedFraction(double fraction) {
         preparedFraction = fraction;
     }
 
@@ -266,16 +266,16 @@ public final class RecordingSink implements ChangeSink {
     }
 
     /** Sets code that runs on the capture thread before each confirmation. */
-    void setConfirmationHook(Runnable hook) {
+    public void setConfirmationHook(Runnable hook) {
         confirmationHook = hook;
     }
 
     /** Sets code that runs before each row is stored, under this object's monitor. */
-    void setRowHook(Runnable hook) {
+    public void setRowHook(Runnable hook) {
         rowHook = hook;
     }
 
-    synchronized boolean isCurrentAsOf(long nanos) {
+    public synchronized boolean isCurrentAsOf(long nanos) {
         return confirmedNanos - nanos > 0;
     }
 
@@ -284,11 +284,11 @@ public final class RecordingSink implements ChangeSink {
         return requireNonNull(definition);
     }
 
-    synchronized History getHistory() {
+    public synchronized History getHistory() {
         return history;
     }
 
-    synchronized @Nullable String getBlockedReason() {
+    public synchronized @Nullable String getBlockedReason() {
         return blockedReason;
     }
 

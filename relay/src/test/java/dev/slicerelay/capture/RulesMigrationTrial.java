@@ -3,6 +3,7 @@ package dev.slicerelay.capture;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.testkit.Database;

@@ -4,9 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.slicerelay.capture.catalog.CatalogState;
 import dev.slicerelay.capture.feed.JournalReader;
 import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.capture.feed.RecordDecoder;
+import dev.slicerelay.capture.horizon.FeedPoint;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
+import dev.slicerelay.capture.status.PendingDefinition;
 import dev.slicerelay.control.ControlReplica;
 import dev.slicerelay.control.KnownPolicy;
 import dev.slicerelay.control.SourceControlPlane;
@@ -38,7 +44,7 @@ import org.postgresql.PGConnection;
 
 /** A running {@link FeedThread} with a {@link RecordingSink}. */
 public final class TestFeed implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(60);
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     public final RecordingSink sink = new RecordingSink();
     public final Source source;
@@ -80,7 +86,7 @@ public final class TestFeed implements AutoCloseable {
     }
 
     /** Returns rules that send {@code table} to all offices, and give it statement triggers. */
-    static String formatStatementRules(String table) {
+    public static String formatStatementRules(String table) {
         return formatRules(table) + "tables: {" + table + ": {capture: statement}}\n";
     }
 
@@ -110,7 +116,7 @@ public final class TestFeed implements AutoCloseable {
         return new JournalReader(source, RecordDecoder.forState(point), directory);
     }
 
-    static String getName(Database database) {
+    public static String getName(Database database) {
         return database.queryRows("SELECT current_database()").getFirst();
     }
 
@@ -118,12 +124,12 @@ public final class TestFeed implements AutoCloseable {
         await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
     }
 
-    void awaitConfirmation() {
+    public void awaitConfirmation() {
         long nowNanos = System.nanoTime();
         waitUntil(() -> sink.isCurrentAsOf(nowNanos));
     }
 
-    Optional<PendingDefinition> findPendingDefinition() throws SQLException {
+    public Optional<PendingDefinition> findPendingDefinition() throws SQLException {
         try (Connection connection = source.getConnection()) {
             return PendingDefinition.findLatest(connection);
         }
@@ -195,12 +201,12 @@ public final class TestFeed implements AutoCloseable {
         markDurable(sink.getPosition());
     }
 
-    void markDurable(Position position) {
+    public void markDurable(Position position) {
         feed.getFeed().setDurablePosition(position);
     }
 
     /** Blocks the capture thread between two polls, until the result is completed. */
-    CompletableFuture<Boolean> suspendFeed() {
+    public CompletableFuture<Boolean> suspendFeed() {
         CompletableFuture<Boolean> suspended = new CompletableFuture<>();
         CompletableFuture<Boolean> resumed = new CompletableFuture<>();
         sink.setConfirmationHook(() -> {

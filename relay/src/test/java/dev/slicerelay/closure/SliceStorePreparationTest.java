@@ -6,7 +6,7 @@ import static dev.slicerelay.closure.SyntheticFinvale.encodeRow;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.TableSampler;
+import dev.slicerelay.capture.rows.TableSampler;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
-import dev.slicerelay.capture.Horizons;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.horizon.Horizons;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.security.CredentialWarnings;
 import dev.slicerelay.security.SecurityStore;

@@ -2,9 +2,9 @@ package dev.slicerelay.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.DumpRole;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.DumpRole;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;

@@ -3,10 +3,11 @@ package dev.slicerelay.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.capture.DeliveryPolicy;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
-import dev.slicerelay.capture.OfficeTracking;
-import dev.slicerelay.capture.PauseStore;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.horizon.PolicyReader;
+import dev.slicerelay.capture.install.Installer;
+import dev.slicerelay.capture.policy.OfficeTracking;
+import dev.slicerelay.capture.policy.PauseStore;
 import dev.slicerelay.control.ControlEntry;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.control.ControlPlane;
@@ -350,7 +351,7 @@ class RestoredControlTest {
 
     private List<Boolean> listPauses() throws SQLException {
         try (Connection connection = source.getConnection()) {
-            DeliveryPolicy policy = PauseStore.readPolicy(connection);
+            DeliveryPolicy policy = PolicyReader.readPolicy(connection);
             return Stream.of("1", "2", "3")
                     .map(id -> policy.getPause(id).paused())
                     .toList();

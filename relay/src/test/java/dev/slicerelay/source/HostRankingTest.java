@@ -3,8 +3,8 @@ package dev.slicerelay.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.capture.Installer;
-import dev.slicerelay.capture.PauseStore;
+import dev.slicerelay.capture.install.Installer;
+import dev.slicerelay.capture.policy.PauseStore;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.testkit.PostgresServer;

@@ -3,7 +3,7 @@ package dev.slicerelay.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;

@@ -6,7 +6,7 @@ import static dev.slicerelay.writes.WriteFixture.SHOP_SCHEMA;
 import static dev.slicerelay.writes.WriteFixture.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Settlement;

@@ -2,8 +2,8 @@ package dev.slicerelay.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.ReceiptTable;

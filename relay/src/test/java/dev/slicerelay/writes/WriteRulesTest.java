@@ -6,8 +6,8 @@ import static dev.slicerelay.writes.WriteFixture.SHOP_SELECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ReceiptTable;
 import dev.slicerelay.model.Schema;

@@ -61,8 +61,17 @@ class ImportRulesTest {
     }
 
     @Test
-    void captureControlDoesNotImportTheFeed() {
-        assertNoImport("capture", "capture.feed");
+    void captureImportsPointOneWay() {
+        assertImportOrder(
+                "capture.rows",
+                "capture.catalog",
+                "capture.trigger",
+                "capture.horizon",
+                "capture.policy",
+                "capture.status",
+                "capture.install",
+                "capture.feed");
+        assertNoImport("capture", "capture.*..");
     }
 
     private static void assertNoImport(String importingPackage, String importedPackage) {

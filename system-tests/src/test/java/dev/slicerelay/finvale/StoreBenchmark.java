@@ -1,6 +1,6 @@
 package dev.slicerelay.finvale;
 
-import dev.slicerelay.capture.TableSampler;
+import dev.slicerelay.capture.rows.TableSampler;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.RelaySize;
 import dev.slicerelay.closure.SliceStore;

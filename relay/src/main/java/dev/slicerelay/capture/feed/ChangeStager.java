@@ -1,12 +1,12 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.CatalogState;
-import dev.slicerelay.capture.FeedPoint;
-import dev.slicerelay.capture.Horizon;
-import dev.slicerelay.capture.Horizons;
-import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.PinnedHorizon;
 import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.capture.catalog.CatalogState;
+import dev.slicerelay.capture.catalog.LeafRelation;
+import dev.slicerelay.capture.horizon.FeedPoint;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Horizons;
+import dev.slicerelay.capture.horizon.PinnedHorizon;
 import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.rules.Definition;

@@ -1,8 +1,8 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Activation;
 import dev.slicerelay.capture.DeliveryPolicy;
-import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.horizon.Activation;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.control.KnownPolicy;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.syntax.RulesFile;

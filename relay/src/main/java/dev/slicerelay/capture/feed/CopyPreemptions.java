@@ -1,11 +1,11 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.CatalogRecorder;
-import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.PinnedHorizon;
-import dev.slicerelay.capture.Retries;
-import dev.slicerelay.capture.RetryLimit;
+import dev.slicerelay.capture.catalog.LeafRelation;
+import dev.slicerelay.capture.horizon.CatalogRecorder;
+import dev.slicerelay.capture.horizon.PinnedHorizon;
 import dev.slicerelay.source.LockWatchdog;
+import dev.slicerelay.source.Retries;
+import dev.slicerelay.source.RetryLimit;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

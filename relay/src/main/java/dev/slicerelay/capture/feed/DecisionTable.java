@@ -1,9 +1,9 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Attribute;
-import dev.slicerelay.capture.FeedPoint.TableState;
-import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.TableFingerprint.Leaf;
+import dev.slicerelay.capture.catalog.Attribute;
+import dev.slicerelay.capture.catalog.LeafRelation;
+import dev.slicerelay.capture.catalog.TableFingerprint.Leaf;
+import dev.slicerelay.capture.horizon.FeedPoint.TableState;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.TableDiff;
 import java.util.LinkedHashMap;

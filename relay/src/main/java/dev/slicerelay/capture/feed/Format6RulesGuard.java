@@ -1,7 +1,7 @@
 package dev.slicerelay.capture.feed;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.slicerelay.capture.Activation;
+import dev.slicerelay.capture.horizon.Activation;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.model.ChecksummedFiles;
 import dev.slicerelay.model.ConfigurationException;

@@ -1,7 +1,7 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Horizon;
 import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.capture.horizon.Horizon;
 import dev.slicerelay.keys.KeyUpdates;
 import java.io.IOException;
 

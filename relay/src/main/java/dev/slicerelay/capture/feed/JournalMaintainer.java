@@ -1,10 +1,10 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Horizons;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Retries;
+import dev.slicerelay.capture.horizon.Horizons;
+import dev.slicerelay.capture.horizon.Installation;
 import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.source.LocalCommits;
+import dev.slicerelay.source.Retries;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -103,7 +103,7 @@ final class JournalMaintainer implements AutoCloseable {
                 getRotationIntervalMillis());
         // A restore creates the triggers itself, and fails if they exist. A parallel one may create the marker first.
         if (!isBeingRestored(connection)) {
-            Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "protect-segments.sql"));
+            Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "protect-segments.sql"));
         }
     }
 

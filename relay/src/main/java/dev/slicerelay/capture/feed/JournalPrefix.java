@@ -1,7 +1,7 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Horizon;
-import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.source.StatementPipeline;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Horizon;
-import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;

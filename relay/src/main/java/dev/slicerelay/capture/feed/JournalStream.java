@@ -1,6 +1,6 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Horizon;
+import dev.slicerelay.capture.horizon.Horizon;
 import dev.slicerelay.source.Sql;
 import java.nio.ByteBuffer;
 import java.sql.Connection;

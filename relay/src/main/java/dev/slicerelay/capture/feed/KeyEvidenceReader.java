@@ -2,12 +2,12 @@ package dev.slicerelay.capture.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.capture.FeedPoint;
-import dev.slicerelay.capture.FeedPoint.TableState;
-import dev.slicerelay.capture.Horizon;
-import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
-import dev.slicerelay.capture.TableFingerprint.Leaf;
+import dev.slicerelay.capture.catalog.TableFingerprint.Leaf;
+import dev.slicerelay.capture.horizon.FeedPoint;
+import dev.slicerelay.capture.horizon.FeedPoint.TableState;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.keys.KeyEvidence;
 import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.keys.MigrationColumns;

@@ -1,9 +1,9 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.PinnedHorizon;
 import dev.slicerelay.capture.RowSink;
-import dev.slicerelay.capture.RowStream;
+import dev.slicerelay.capture.catalog.LeafRelation;
+import dev.slicerelay.capture.horizon.PinnedHorizon;
+import dev.slicerelay.capture.rows.RowStream;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;

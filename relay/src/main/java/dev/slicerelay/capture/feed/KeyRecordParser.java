@@ -1,7 +1,7 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Attribute;
-import dev.slicerelay.capture.TableFingerprint.Leaf;
+import dev.slicerelay.capture.catalog.Attribute;
+import dev.slicerelay.capture.catalog.TableFingerprint.Leaf;
 import dev.slicerelay.keys.MigrationColumns;
 import dev.slicerelay.keys.MigrationEvidence.Write;
 import dev.slicerelay.keys.RowVersion;

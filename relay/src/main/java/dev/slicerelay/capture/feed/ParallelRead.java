@@ -1,6 +1,6 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.CaptureConnections;
+import dev.slicerelay.source.CaptureConnections;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

@@ -1,13 +1,13 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.CatalogState;
 import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.capture.DeliveryPolicy;
-import dev.slicerelay.capture.FeedPoint;
-import dev.slicerelay.capture.Horizon;
-import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.capture.SourceReader;
+import dev.slicerelay.capture.catalog.CatalogState;
+import dev.slicerelay.capture.horizon.FeedPoint;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.keys.KeyEvidence;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;

@@ -1,20 +1,20 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.CaptureConnections;
-import dev.slicerelay.capture.CatalogState;
 import dev.slicerelay.capture.ChangeSink;
-import dev.slicerelay.capture.FeedPoint;
-import dev.slicerelay.capture.Horizon;
-import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
-import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.Retries;
 import dev.slicerelay.capture.RowSink;
 import dev.slicerelay.capture.TableLoad;
+import dev.slicerelay.capture.catalog.CatalogState;
+import dev.slicerelay.capture.catalog.LeafRelation;
+import dev.slicerelay.capture.horizon.FeedPoint;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.CaptureConnections;
+import dev.slicerelay.source.Retries;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.io.IOException;

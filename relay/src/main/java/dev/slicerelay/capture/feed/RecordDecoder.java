@@ -2,9 +2,9 @@ package dev.slicerelay.capture.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.capture.FeedPoint;
-import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.TableFingerprint;
+import dev.slicerelay.capture.catalog.LeafRelation;
+import dev.slicerelay.capture.catalog.TableFingerprint;
+import dev.slicerelay.capture.horizon.FeedPoint;
 import dev.slicerelay.keys.KeyUpdates;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;

@@ -1,8 +1,8 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Attribute;
-import dev.slicerelay.capture.LabelHistory;
-import dev.slicerelay.capture.TableFingerprint.Leaf;
+import dev.slicerelay.capture.catalog.Attribute;
+import dev.slicerelay.capture.catalog.LabelHistory;
+import dev.slicerelay.capture.catalog.TableFingerprint.Leaf;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.LeafRelation;
 import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.capture.catalog.LeafRelation;
 import dev.slicerelay.capture.feed.RecordDecoder.ChangeRecord;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;

@@ -2,7 +2,7 @@ package dev.slicerelay.capture.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.slicerelay.capture.UntranslatableText;
+import dev.slicerelay.capture.rows.UntranslatableText;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;

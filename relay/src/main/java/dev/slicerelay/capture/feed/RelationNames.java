@@ -1,6 +1,6 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Retries;
+import dev.slicerelay.source.Retries;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;

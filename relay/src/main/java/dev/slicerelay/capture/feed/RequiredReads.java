@@ -1,6 +1,6 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.LeafRelation;
+import dev.slicerelay.capture.catalog.LeafRelation;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -2,11 +2,11 @@ package dev.slicerelay.capture.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.capture.LeafRelation;
-import dev.slicerelay.capture.PinnedHorizon;
-import dev.slicerelay.capture.Retries;
-import dev.slicerelay.capture.RowStream;
+import dev.slicerelay.capture.catalog.LeafRelation;
+import dev.slicerelay.capture.horizon.PinnedHorizon;
+import dev.slicerelay.capture.rows.RowStream;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.source.Retries;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

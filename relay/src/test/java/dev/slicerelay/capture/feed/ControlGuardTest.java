@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.capture.DeliveryPolicy;
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.TestFeed;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.policy.PauseStore;
 import dev.slicerelay.control.ControlReplica;
 import dev.slicerelay.control.KnownPolicy;
 import dev.slicerelay.control.SourceControlPlane;

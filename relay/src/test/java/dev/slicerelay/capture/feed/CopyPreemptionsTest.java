@@ -3,9 +3,9 @@ package dev.slicerelay.capture.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.capture.RetryLimit;
 import dev.slicerelay.capture.TestFeed;
 import dev.slicerelay.source.LockWatchdog;
+import dev.slicerelay.source.RetryLimit;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;

@@ -3,11 +3,11 @@ package dev.slicerelay.capture.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.capture.Horizon;
-import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.capture.RecordingSink;
 import dev.slicerelay.capture.TestFeed;
+import dev.slicerelay.capture.horizon.Horizon;
+import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;

@@ -3,8 +3,8 @@ package dev.slicerelay.capture.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.LeafRelation;
 import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.capture.catalog.LeafRelation;
 import dev.slicerelay.capture.feed.RecordDecoder.ChangeRecord;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;

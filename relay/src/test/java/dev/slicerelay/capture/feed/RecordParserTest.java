@@ -3,9 +3,9 @@ package dev.slicerelay.capture.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.Attribute;
-import dev.slicerelay.capture.LabelHistory;
-import dev.slicerelay.capture.TableFingerprint.Leaf;
+import dev.slicerelay.capture.catalog.Attribute;
+import dev.slicerelay.capture.catalog.LabelHistory;
+import dev.slicerelay.capture.catalog.TableFingerprint.Leaf;
 import dev.slicerelay.control.ControlJson;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;

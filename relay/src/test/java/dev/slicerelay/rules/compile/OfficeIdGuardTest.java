@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.capture.Installation;
-import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.security.SecurityStore;

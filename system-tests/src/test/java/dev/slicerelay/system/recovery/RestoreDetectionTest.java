@@ -3,9 +3,9 @@ package dev.slicerelay.system.recovery;
 import static dev.slicerelay.system.OptionalPrograms.runClientProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.capture.Activation;
-import dev.slicerelay.capture.Horizons;
-import dev.slicerelay.capture.PendingDefinition;
+import dev.slicerelay.capture.horizon.Activation;
+import dev.slicerelay.capture.horizon.Horizons;
+import dev.slicerelay.capture.status.PendingDefinition;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.system.OwnedSource;
