@@ -26,6 +26,7 @@ public final class MigrationEvidence implements AutoCloseable {
     private final MigrationColumns columns;
     private final SpillBuffer storage;
     private final Blocks records = new Blocks();
+    private final Blocks ambiguousContents = new Blocks();
     private final Blocks previousRows = new Blocks();
     private final Function<byte[], RowVersion> previousRowParser;
     private boolean hasAllRecords = true;
@@ -59,6 +60,11 @@ public final class MigrationEvidence implements AutoCloseable {
             return version == null ? null : new RowVersion(null, version.key(), version.contentHash());
         }
 
+        /** Returns -1 if the version at {@code index} of {@link #listVersions} is the old one, and else 1. */
+        int getCount(int index) {
+            return index == 0 && oldVersion != null ? -1 : 1;
+        }
+
         List<RowVersion> listVersions() {
             return Stream.concat(Stream.ofNullable(oldVersion), Stream.ofNullable(newVersion))
                     .toList();
@@ -85,6 +91,9 @@ public final class MigrationEvidence implements AutoCloseable {
                 RowVersion.writeVersion(write.newVersion(), output);
                 output.writeBoolean(write.isCertain());
             });
+            for (RowVersion version : writes.size() > 1 ? write.listVersions() : List.<RowVersion>of()) {
+                ambiguousContents.addEntry(output -> output.writeFixedLong(version.contentHash()));
+            }
         }
     }
 
@@ -137,6 +146,11 @@ public final class MigrationEvidence implements AutoCloseable {
     Stream<Write> streamWrites() {
         return records.streamEntries(
                 input -> new Write(RowVersion.readVersion(input), RowVersion.readVersion(input), input.readBoolean()));
+    }
+
+    /** Returns the content hashes in the records that have several readings. */
+    Stream<Long> streamAmbiguousContents() {
+        return ambiguousContents.streamEntries(ByteReader::readFixedLong);
     }
 
     Stream<RowVersion> streamPreviousRows() {

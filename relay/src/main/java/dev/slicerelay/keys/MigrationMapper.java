@@ -1,11 +1,10 @@
 package dev.slicerelay.keys;
 
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.keys.LoggedMigration.Outcome;
 import dev.slicerelay.keys.MigrationEvidence.Write;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.KeyOrigin;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,8 +25,6 @@ final class MigrationMapper {
     private static final Logger LOG = LoggerFactory.getLogger(MigrationMapper.class);
     /** Above this size, a join would delay all offices for minutes. So the mapping is left to them if their own rows have both keys. */
     private static final long MAX_OPTIONAL_ROW_COUNT = 2_000_000;
-
-    private static final int MAX_WRITTEN_CONTENT_COUNT = 1 << 22;
 
     private final KeyLog log;
     private final MigrationEvidence evidence;
@@ -52,28 +49,39 @@ final class MigrationMapper {
 
     /** Returns false if the batch's {@link KeyUpdates} must follow, which the result does not include. It can do so only if {@code hasUpdates}. */
     boolean recordMigration(boolean hasUpdates) {
-        if (columns.keepsKeyColumns() && hasUpdates && keepsKeyValues()) {
-            if (previousFormat.computeHash() != format.computeHash()) {
-                addMigration(Outcome.COPY);
-            }
+        boolean mayKeepKeys = columns.keepsKeyColumns() && hasUpdates && hasConvertibleKeys();
+        if (mayKeepKeys && keepsKeyValues()) {
+            addKeptKeys();
             return false;
         }
         if (!columns.keepsKeyColumns() && isStoredCopy()) {
             addMigration(Outcome.COPY);
         } else if (evidence.getPreviousRowCount() > MAX_OPTIONAL_ROW_COUNT
+                && !columns.keepsKeyColumns()
                 && (columns.keepsPreviousKey() || columns.areDuplicatesInterchangeable() || hasStoredKeys())) {
             addMigration(Outcome.PARTIAL);
         } else {
             Path file = log.getDirectory().resolve("mapping.db");
             try (KeyDatabase database = new KeyDatabase(file)) {
                 loadRows(database);
-                matchRows(database);
+                boolean hasReplacedKeys = columns.mayHaveRewrittenKey() && hasReplacedKeys(database);
+                if (mayKeepKeys && !hasReplacedKeys) {
+                    addKeptKeys();
+                    return false;
+                }
+                matchRows(database, hasReplacedKeys);
                 recordPairs(database);
             } finally {
                 KeyDatabase.deleteFiles(file);
             }
         }
         return true;
+    }
+
+    private void addKeptKeys() {
+        if (previousFormat.computeHash() != format.computeHash()) {
+            addMigration(Outcome.COPY);
+        }
     }
 
     private void addMigration(Outcome outcome) {
@@ -84,30 +92,36 @@ final class MigrationMapper {
         log.addMigration(columns.table().id(), previousFormat, format, outcome);
     }
 
-    /** Returns whether a change of the key's type has left each row that no record names with its key. USING may renumber them. */
+    /**
+     * Returns true if no rewrite has changed a value of the new key. The earlier rows and the records then add up to the later rows, in
+     * any order. This is the sum of {@code compute-rewrite.sql} as one hash, so it needs no join.
+     */
     private boolean keepsKeyValues() {
-        LongSet writtenContents = new LongOpenHashSet();
-        boolean isVerifiable = evidence.hasAllRecords()
-                && evidence.streamWrites().allMatch(write -> {
-                    RowVersion oldVersion = write.oldVersion();
-                    RowVersion newVersion = write.newVersion();
-                    if (oldVersion != null && (newVersion == null || !oldVersion.isEquivalent(newVersion))) {
-                        writtenContents.add(oldVersion.contentHash());
-                    }
-                    return writtenContents.size() <= MAX_WRITTEN_CONTENT_COUNT;
-                });
-        return evidence.streamPreviousRows().allMatch(row -> {
-            byte[] key = row.key();
-            if (key == null || !isVerifiable || writtenContents.contains(row.contentHash())) {
-                return key != null;
-            }
-            byte[] image = rows.findImage(tableIndex, key);
-            return image != null && parser.apply(image).contentHash() == row.contentHash();
-        });
+        if (!columns.mayHaveRewrittenKey()) {
+            return true;
+        }
+        long[] sum = {
+            evidence.streamPreviousRows().mapToLong(MigrationMapper::hashVersion).sum()
+                    + evidence.streamWrites()
+                            .mapToLong(write -> hashVersion(write.newVersion()) - hashVersion(write.oldVersion()))
+                            .sum()
+        };
+        rows.scanImages(tableIndex, image -> sum[0] -= hashVersion(parser.apply(image)));
+        return sum[0] == 0;
+    }
+
+    private static long hashVersion(@Nullable RowVersion version) {
+        return version == null || version.key() == null
+                ? 0
+                : Hashing.addLong(Hashing.hashBytes(version.key()), version.contentHash());
+    }
+
+    private boolean hasConvertibleKeys() {
+        return evidence.streamPreviousRows().allMatch(row -> row.key() != null);
     }
 
     private boolean hasStoredKeys() {
-        return columns.hadKey() && evidence.streamPreviousRows().allMatch(row -> row.key() != null);
+        return columns.hadKey() && hasConvertibleKeys();
     }
 
     /** Returns whether all rows before or after the migration have equal keys, and no record may have changed either. */
@@ -119,7 +133,7 @@ final class MigrationMapper {
             return false;
         }
         if (!columns.keepsPreviousKey()) {
-            return columns.hadKey() && evidence.streamPreviousRows().allMatch(this::isCopy);
+            return columns.hadKey() && evidence.streamPreviousRows().allMatch(this::isCopy) && keepsKeyValues();
         }
         boolean[] isCopy = {true};
         rows.scanImages(tableIndex, image -> isCopy[0] = isCopy[0] && isCopy(parser.apply(image)));
@@ -164,7 +178,7 @@ final class MigrationMapper {
         boolean changesContent = versions.size() == 1 || first.contentHash() != last.contentHash();
         for (int index = 0; index < versions.size(); index++) {
             RowVersion version = versions.get(index);
-            int count = index == 0 && write.oldVersion() != null ? -1 : 1;
+            int count = write.getCount(index);
             if (movesPreviousKey && version.previousKey() != null) {
                 database.executeUpdate(
                         "INSERT OR IGNORE INTO moved_previous_key VALUES (?)", (Object) version.previousKey());
@@ -193,29 +207,51 @@ final class MigrationMapper {
         }
     }
 
-    private void matchRows(KeyDatabase database) {
+    /** Returns whether a version of a row has lost its value of the new key without a record. */
+    private boolean hasReplacedKeys(KeyDatabase database) {
+        evidence.streamWrites().forEach(write -> {
+            List<RowVersion> versions = write.listVersions();
+            for (int index = 0; index < versions.size(); index++) {
+                RowVersion version = versions.get(index);
+                database.executeUpdate(
+                        "INSERT INTO written_version VALUES (?, ?, ?, ?, ?)",
+                        version.previousKey(),
+                        version.key(),
+                        version.contentHash(),
+                        write.getCount(index),
+                        versions.size() == 2);
+            }
+        });
+        evidence.streamAmbiguousContents()
+                .forEach(content -> database.executeUpdate("INSERT OR IGNORE INTO ambiguous_content VALUES (?)", content));
+        database.executeResource("compute-rewrite.sql");
+        return database.queryLong("SELECT EXISTS (SELECT 1 FROM replaced_version)") == 1;
+    }
+
+    private void matchRows(KeyDatabase database, boolean hasReplacedKeys) {
         if (columns.keepsPreviousKey() && !columns.keepsKeyColumns()) {
             acceptCandidates(database, "match-kept-keys.sql");
         }
-        // A change of type may have given a stored column other values.
-        boolean hasRetypedKey = !columns.hadKey()
-                && !columns.findIndexes(columns.previous(), format.columns()).isEmpty();
-        if (!hasRetypedKey) {
+        if (!hasReplacedKeys) {
             acceptCandidates(database, "match-filled-keys.sql");
         }
         if (evidence.hasAllRecords()) {
             database.executeResource("compute-contents.sql");
             acceptCandidates(
                     database, columns.areDuplicatesInterchangeable() ? "match-duplicates.sql" : "match-contents.sql");
+            if (columns.keepsKeyColumns() && columns.mayHaveRewrittenKey()) {
+                acceptCandidates(database, "match-rewritten-keys.sql");
+            }
         }
-        if (hasRetypedKey && !hasRenumberedRow(database)) {
+        if (hasReplacedKeys && !hasRenumberedRow(database)) {
             acceptCandidates(database, "match-retyped-keys.sql");
         }
     }
 
     /** A key that has disappeared without a record shows a renumbering too. */
     private boolean hasRenumberedRow(KeyDatabase database) {
-        return database.queryLong(
+        return database.queryLong("SELECT EXISTS (SELECT 1 FROM renumbered_content)") == 1
+                || database.queryLong(
                                 "SELECT count(*) FROM pair p JOIN previous_row r USING (previous_key) WHERE p.key IS NOT r.key")
                         > 0
                 || database.queryLong(

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture.feed;
 
+import dev.slicerelay.capture.Attribute;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.JournalGapException;
@@ -105,10 +106,13 @@ final class KeyEvidenceReader {
     }
 
     private void addTable(int table, TableState before, TableState after) {
+        Set<Integer> rewrittenKeyIds = findRewrittenKeyIds(before, after);
+        boolean mayChangeKeyValues = !rewrittenKeyIds.isEmpty()
+                || KeyFormat.forTable(before.table()).computeHash() != KeyFormat.forTable(after.table()).computeHash();
         if (before.table().id() != after.table().id()
                 || (DecisionTable.chooseActions(table, Optional.of(before), after).values().stream()
                                 .noneMatch(LeafAction.Copy.class::isInstance)
-                        && !hasRetypedKey(before, after))) {
+                        && !mayChangeKeyValues)) {
             return;
         }
         Map<Long, RecordLayouts> leaves = new HashMap<>();
@@ -122,10 +126,10 @@ final class KeyEvidenceReader {
         });
         Set<Integer> continuedIds = new HashSet<>(findContinuedIds(before.table(), after.table(), leaves.values()));
         continuedIds.removeAll(omittedColumnIds.getOrDefault(after.table().id(), Set.of()));
-        MigrationColumns columns = new MigrationColumns(before.table(), after.table(), continuedIds);
+        MigrationColumns columns = new MigrationColumns(before.table(), after.table(), continuedIds, rewrittenKeyIds);
         boolean isMigration = after.table().hasSyntheticKey()
                 ? !after.table().hasSameLayout(before.table())
-                : !columns.keepsKeyColumns() || hasRetypedKey(before, after);
+                : !columns.keepsKeyColumns() || mayChangeKeyValues;
         if (!isMigration
                 && (after.table().hasSyntheticKey()
                         || before.fingerprint()
@@ -153,17 +157,23 @@ final class KeyEvidenceReader {
                         migration)));
     }
 
-    /** A longer string has the same values. A wider integer needs a rewrite, which may have USING. */
-    private static boolean hasRetypedKey(TableState before, TableState after) {
-        KeyFormat previous = KeyFormat.forTable(before.table());
-        KeyFormat format = KeyFormat.forTable(after.table());
-        return previous.computeHash() != format.computeHash()
-                || (!previous.equals(format)
-                        && after.fingerprint().leaves().entrySet().stream().anyMatch(leaf -> {
-                            Leaf earlier = before.fingerprint().leaves().get(leaf.getKey());
-                            return earlier == null
-                                    || earlier.fileNode() != leaf.getValue().fileNode();
-                        }));
+    /** {@code ALTER COLUMN ... TYPE ... USING} replaces the relation's file and the column's catalog row, even if the type stays. */
+    private static Set<Integer> findRewrittenKeyIds(TableState before, TableState after) {
+        Set<Integer> ids = new HashSet<>();
+        after.fingerprint().leaves().forEach((leafId, leaf) -> {
+            Leaf earlier = before.fingerprint().leaves().get(leafId);
+            if (earlier == null || earlier.fileNode() == leaf.fileNode() || after.table().hasSyntheticKey()) {
+                return;
+            }
+            for (Column column : KeyFormat.forTable(after.table()).columns()) {
+                Attribute attribute = leaf.getAttribute(column.id());
+                Attribute previous = earlier.findAttributeByNumber(attribute.number());
+                if (previous == null || previous.version() != attribute.version()) {
+                    ids.add(column.id());
+                }
+            }
+        });
+        return ids;
     }
 
     private static boolean hasOneRecordPerWrite(RecordLayouts layouts) {

@@ -38,7 +38,7 @@ class KeyRecordParserTest {
 
     private final Table table = createTable(List.of(NAME, CODE), 1);
     private final MigrationColumns columns =
-            new MigrationColumns(createTable(List.of(ID, NAME, RANK), 0), table, Set.of(NAME.id()));
+            new MigrationColumns(createTable(List.of(ID, NAME, RANK), 0), table, Set.of(NAME.id()), Set.of());
     private final RecordLayouts layouts =
             new RecordLayouts(createLeaf(3, 1, 2, 3), createLeaf(4, 2, 4), new LabelHistory(0, Map.of()));
     private final KeyRecordParser parser = new KeyRecordParser(
