@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.rows;
 
+import dev.slicerelay.model.Hashing;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.slicerelay.model.ExceptionEntry.State;
 
 /**
@@ -10,6 +12,11 @@ import dev.slicerelay.model.ExceptionEntry.State;
  */
 record PendingCause(State state, String reason, String blocker, boolean definite) {
     private static final int MAX_REASON_LENGTH = 1000;
+
+    long computeHash() {
+        long hash = Hashing.addLong(Hashing.hashBytes(reason.getBytes(UTF_8)), Hashing.hashBytes(blocker.getBytes(UTF_8)));
+        return Hashing.addLong(hash, 2L * state.ordinal() + (definite ? 1 : 0));
+    }
 
     static PendingCause forRefusal(String message, boolean definite) {
         return new PendingCause(

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ExceptionEntry.State;
@@ -55,10 +54,12 @@ public final class PendingChanges implements AutoCloseable {
     private static final int MAX_BATCH_ROWS = 4096;
     private static final int MAX_BATCH_BYTES = 1024 * 1024;
     private static final int MAX_IDLE_PAGE_COUNT = 256;
-    private static final String PUT_CHANGE = SqlText.loadResource("put-change");
+    private static final String INSERT_CHANGE = SqlText.loadResource("insert-change");
+    private static final String PUT_CHANGE = INSERT_CHANGE + SqlText.loadResource("update-change");
     private static final String QUEUE_DEPENDENTS = SqlText.loadResource("queue-dependents");
     private static final String SELECT_CHANGE =
             "SELECT id, table_index, row_key, image, stored_image, state, reason, coalesce(blocker, ''), definite FROM change ";
+    private static final String IN_PHASE = "table_index = ? AND phase = ? AND id > ? ORDER BY id";
     /** The id of the other change for which a change waits, or NULL for a root. */
     private static final String BLOCKER_ID =
             "(SELECT b.id FROM change b WHERE b.label = change.blocker AND b.id <> change.id)";
@@ -203,7 +204,8 @@ public final class PendingChanges implements AutoCloseable {
     /** Stores {@code change} in place of the one with its id. An id of 0 is replaced by a new one. */
     public void putChange(Change change, Phase phase) throws SQLException {
         SqlSession sql = getSession();
-        if (change.id == 0) {
+        boolean isNew = change.id == 0;
+        if (isNew) {
             lastId = Math.incrementExact(lastId);
             change.id = lastId;
         } else {
@@ -213,12 +215,12 @@ public final class PendingChanges implements AutoCloseable {
         String label = formatLabel(change);
         filter.addChange(label, pendingCause.blocker());
         sql.executeUpdate(
-                PUT_CHANGE,
+                isNew ? INSERT_CHANGE : PUT_CHANGE,
                 change.id,
                 change.table,
                 change.key,
                 label,
-                phase == Phase.SAVED ? hashChange(change) : null,
+                hashChange(change),
                 change.image,
                 phase.ordinal(),
                 pendingCause.state().name(),
@@ -409,7 +411,7 @@ public final class PendingChanges implements AutoCloseable {
 
     void forEachInPhase(int table, Phase phase, SqlConsumer<List<Change>> consumer) throws SQLException {
         forEachBatch(
-                "INDEXED BY change_phase WHERE table_index = ? AND phase = ? AND id > ? ORDER BY id",
+                "INDEXED BY change_phase WHERE " + IN_PHASE,
                 table,
                 phase,
                 consumer);
@@ -472,25 +474,13 @@ public final class PendingChanges implements AutoCloseable {
             tables.deleteExceptions(removed);
         } while (!removed.isEmpty());
         for (int table : listTables()) {
-            forEachInPhase(table, Phase.BLOCKED, batch -> {
-                List<Change> modified = new ArrayList<>();
-                for (Change change : batch) {
-                    if (sql.executeUpdate(
-                                    "UPDATE change SET saved_hash = ?1 WHERE id = ?2 AND saved_hash IS NOT ?1",
-                                    hashChange(change),
-                                    change.id)
-                            > 0) {
-                        modified.add(change);
-                    }
-                }
-                if (!modified.isEmpty()) {
-                    storedSizeReader.accept(modified);
-                    tables.putExceptions(schema, modified);
-                }
+            forEachBatch("INDEXED BY change_phase WHERE saved_hash IS NOT hash AND " + IN_PHASE, table, Phase.BLOCKED, batch -> {
+                storedSizeReader.accept(batch);
+                tables.putExceptions(schema, batch);
             });
         }
         sql.executeUpdate(
-                "UPDATE change SET phase = ?, stored_image = NULL WHERE phase = ?",
+                "UPDATE change SET phase = ?, saved_hash = hash, stored_image = NULL WHERE phase = ?",
                 Phase.SAVED.ordinal(),
                 Phase.BLOCKED.ordinal());
         return tables.getExceptionWriteCount() != initialWriteCount;
@@ -594,7 +584,7 @@ public final class PendingChanges implements AutoCloseable {
     }
 
     private static long hashChange(Change change) {
-        long hash = Hashing.hashBytes(change.getPendingCause().toString().getBytes(UTF_8));
+        long hash = change.getPendingCause().computeHash();
         return change.image == null ? hash : Hashing.addBytes(hash, change.image, 0, change.image.length);
     }
 }

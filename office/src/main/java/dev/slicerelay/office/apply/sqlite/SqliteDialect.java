@@ -22,7 +22,6 @@ import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -30,7 +29,6 @@ import org.sqlite.SQLiteException;
 /** A connection to a SQLite office database. */
 final class SqliteDialect implements Dialect {
     static final Comparator<String> NAME_ORDER = Comparator.comparing(Statements::foldAsciiCase);
-    private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
     private final SqlSession session;
     private final Surrogates surrogates;
@@ -163,9 +161,14 @@ final class SqliteDialect implements Dialect {
         };
     }
 
+    /** The driver's messages have the form {@code [SQLITE_CODE] description (SQLite's message)}. */
     @Override
     public String describeError(SQLException error) {
-        return DRIVER_MESSAGE.matcher(String.valueOf(error.getMessage())).replaceFirst("$1");
+        String message = String.valueOf(error.getMessage());
+        int start = message.indexOf('(') + 1;
+        return start > 0 && message.startsWith("[SQLITE_") && message.endsWith(")")
+                ? message.substring(start, message.length() - 1)
+                : message;
     }
 
     @Override

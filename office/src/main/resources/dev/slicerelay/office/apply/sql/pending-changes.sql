@@ -12,7 +12,8 @@ CREATE TABLE change (
     -- Unlike a hash or row_key, a label keeps rows with consecutive keys on the same index page.
     label TEXT NOT NULL,
     blocker TEXT,
-    -- The hash of this change as the exception table has it, or NULL if it is not there.
+    -- The hash of this change, and that of its row in the exception table, or NULL if it is not there.
+    hash INTEGER NOT NULL,
     saved_hash INTEGER,
     reason TEXT NOT NULL,
     image BLOB,
