@@ -69,6 +69,9 @@ public abstract sealed class DatabaseEditor permits InPlaceEditor, ShadowEditor 
     /** Starts an edit of the merges so far, whose pages go to a file in {@code directory}. No earlier one can then be adopted. */
     public abstract OverlayEdit openOverlay(Path directory) throws IOException;
 
+    /** Directly follows the last change of {@code edit}, and writes those of its pages that need no write lock. */
+    public void stageOverlay(OverlayEdit edit) throws IOException {}
+
     /**
      * Adds {@code edit}, which must stay open, to the commit, or returns false if it is no longer valid. Only the commit may follow an
      * adoption.

@@ -19,7 +19,7 @@ public final class InPlaceEditor extends DatabaseEditor {
 
     @Override
     public OverlayEdit openOverlay(Path directory) throws IOException {
-        return new OverlayEdit(pages, pages.getCommittedVersion(), pages.freePages, 0, directory);
+        return new OverlayEdit(pages, pages.getCommittedVersion(), pages.freePages, pages.pageCount, directory);
     }
 
     /** Writes the free list and the database header, and commits the transaction. */

@@ -112,6 +112,28 @@ final class ShadowAllocator {
         return false;
     }
 
+    /** Returns the long runs of free pages that {@link #allocatePage} may still return. */
+    BitSet listLongRuns() {
+        BitSet runs = new BitSet();
+        for (int start = candidates.nextSetBit(0), end; start >= 0; start = candidates.nextSetBit(end)) {
+            end = candidates.nextClearBit(start);
+            if (end - start >= longRunLength) {
+                runs.set(start, end);
+            }
+        }
+        return runs;
+    }
+
+    /** Returns the page after which any other than {@link #getLoggedPages} may be written. */
+    int getLastReservedPage() {
+        return Math.toIntExact(tailStart - 1);
+    }
+
+    /** The caller must not modify the result. */
+    BitSet getLoggedPages() {
+        return loggedPages;
+    }
+
     /** Avoids the pages that other connections have written, and those that they have added up to {@code pageCount}. */
     void excludePages(BitSet writtenPages, int pageCount) {
         loggedPages.or(writtenPages);

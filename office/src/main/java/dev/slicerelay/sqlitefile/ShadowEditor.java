@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * that the other connections have written, and frees the pages that they have added to those b-trees.
  */
 public final class ShadowEditor extends DatabaseEditor {
-    /** Other connections can extend the database by this much before they take a page of an {@link OverlayEdit}. */
-    private static final int OVERLAY_HEADROOM_BYTES = 256 * 1024;
-
     private final ShadowPageStore pages;
     private final Map<Integer, BitSet> baseTreePages = new HashMap<>();
     private @Nullable ConcurrentChanges lastChanges;
@@ -55,8 +52,23 @@ public final class ShadowEditor extends DatabaseEditor {
 
     @Override
     public OverlayEdit openOverlay(Path directory) throws IOException {
-        int headroomCount = pages.isLocked() ? 0 : OVERLAY_HEADROOM_BYTES / pages.pageSize;
-        return new OverlayEdit(pages, pages.getBase().source, pages.releasedPages, headroomCount, directory);
+        PageSource committed = pages.getBase().source;
+        if (pages.isLocked()) {
+            return new OverlayEdit(pages, committed, pages.releasedPages, pages.pageCount, directory);
+        }
+        int pageCount = Math.max(pages.pageCount, pages.allocator.getLastReservedPage());
+        return new OverlayEdit(pages, committed, pages.allocator.listLongRuns(), pageCount, directory);
+    }
+
+    @Override
+    public void stageOverlay(OverlayEdit edit) throws IOException {
+        beginOperation();
+        pages.stageOverlay(edit);
+        endOperation();
+    }
+
+    public boolean hasWriteLock() {
+        return pages.isLocked();
     }
 
     /** Declares that the write lock is held from now on. All further pages are written by the commit. */

@@ -56,6 +56,13 @@ final class ShadowPageStore extends PageStore {
         isLocked = true;
     }
 
+    void stageOverlay(OverlayEdit edit) throws IOException {
+        if (!isLocked) {
+            BitSet allocatedPages = edit.stagePages(file, allocator.getLoggedPages());
+            allocator.excludePages(allocatedPages, allocatedPages.length() - 1);
+        }
+    }
+
     @Override
     void claimTree(int rootPageNumber, KeyOrder order) {
         claimedTrees.put(rootPageNumber, order);

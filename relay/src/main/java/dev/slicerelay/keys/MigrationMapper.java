@@ -1,8 +1,8 @@
 package dev.slicerelay.keys;
 
-import dev.slicerelay.model.Hashing;
 import dev.slicerelay.keys.LoggedMigration.Outcome;
 import dev.slicerelay.keys.MigrationEvidence.Write;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.KeyFormat;
 import dev.slicerelay.model.KeyOrigin;
 import java.nio.file.Path;
@@ -101,7 +101,9 @@ final class MigrationMapper {
             return true;
         }
         long[] sum = {
-            evidence.streamPreviousRows().mapToLong(MigrationMapper::hashVersion).sum()
+            evidence.streamPreviousRows()
+                            .mapToLong(MigrationMapper::hashVersion)
+                            .sum()
                     + evidence.streamWrites()
                             .mapToLong(write -> hashVersion(write.newVersion()) - hashVersion(write.oldVersion()))
                             .sum()
@@ -223,7 +225,8 @@ final class MigrationMapper {
             }
         });
         evidence.streamAmbiguousContents()
-                .forEach(content -> database.executeUpdate("INSERT OR IGNORE INTO ambiguous_content VALUES (?)", content));
+                .forEach(content ->
+                        database.executeUpdate("INSERT OR IGNORE INTO ambiguous_content VALUES (?)", content));
         database.executeResource("compute-rewrite.sql");
         return database.queryLong("SELECT EXISTS (SELECT 1 FROM replaced_version)") == 1;
     }

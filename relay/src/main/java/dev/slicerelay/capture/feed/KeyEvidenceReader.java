@@ -1,9 +1,9 @@
 package dev.slicerelay.capture.feed;
 
-import dev.slicerelay.capture.Attribute;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.JournalGapException;
+import dev.slicerelay.capture.catalog.Attribute;
 import dev.slicerelay.capture.catalog.TableFingerprint.Leaf;
 import dev.slicerelay.capture.horizon.FeedPoint;
 import dev.slicerelay.capture.horizon.FeedPoint.TableState;
@@ -108,7 +108,8 @@ final class KeyEvidenceReader {
     private void addTable(int table, TableState before, TableState after) {
         Set<Integer> rewrittenKeyIds = findRewrittenKeyIds(before, after);
         boolean mayChangeKeyValues = !rewrittenKeyIds.isEmpty()
-                || KeyFormat.forTable(before.table()).computeHash() != KeyFormat.forTable(after.table()).computeHash();
+                || KeyFormat.forTable(before.table()).computeHash()
+                        != KeyFormat.forTable(after.table()).computeHash();
         if (before.table().id() != after.table().id()
                 || (DecisionTable.chooseActions(table, Optional.of(before), after).values().stream()
                                 .noneMatch(LeafAction.Copy.class::isInstance)
@@ -162,7 +163,9 @@ final class KeyEvidenceReader {
         Set<Integer> ids = new HashSet<>();
         after.fingerprint().leaves().forEach((leafId, leaf) -> {
             Leaf earlier = before.fingerprint().leaves().get(leafId);
-            if (earlier == null || earlier.fileNode() == leaf.fileNode() || after.table().hasSyntheticKey()) {
+            if (earlier == null
+                    || earlier.fileNode() == leaf.fileNode()
+                    || after.table().hasSyntheticKey()) {
                 return;
             }
             for (Column column : KeyFormat.forTable(after.table()).columns()) {

@@ -1,23 +1,19 @@
 package dev.slicerelay.system.migration;
 
-import dev.slicerelay.testkit.Database;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
 import dev.slicerelay.system.ClusterFixture;
-import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
-import dev.slicerelay.testkit.FaultWarnings;
-import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
-import dev.slicerelay.testkit.OfficeProcess;
-import dev.slicerelay.testkit.RelayProcess;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local values follow their rows when a rewrite renumbers a key, whatever else its transaction writes. */
 class KeyRewriteTest {
@@ -97,7 +93,8 @@ class KeyRewriteTest {
 
     private void assertShelves(String... expectedRows) {
         for (Database office : offices) {
-            assertThat(office.queryRows("SELECT id, shelf FROM item ORDER BY id")).containsExactly(expectedRows);
+            assertThat(office.queryRows("SELECT id, shelf FROM item ORDER BY id"))
+                    .containsExactly(expectedRows);
         }
     }
 

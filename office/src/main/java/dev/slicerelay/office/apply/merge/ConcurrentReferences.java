@@ -37,11 +37,16 @@ final class ConcurrentReferences {
     /** Passes each reference that they have added, and whose parent the merge removes, to {@code violations}. {@code editor} must have been rebased. */
     void findAddedOrphans(BoundReference key, DatabaseEditor editor, DatabaseEditor.RecordConsumer violations)
             throws IOException {
+        findAddedOrphans(key, new TreeProbe(editor, catalog, requireNonNull(key.parentTree())), violations);
+    }
+
+    /** As above, for the version of the parent table that {@code mergedParents} reads. */
+    void findAddedOrphans(BoundReference key, TreeProbe mergedParents, DatabaseEditor.RecordConsumer violations)
+            throws IOException {
         TreeLayout parentTree = requireNonNull(key.parentTree());
         TreeLayout childTree = requireNonNull(key.childTree());
         List<Integer> positions =
                 childTree.isKeyedByRowid() ? childTree.fields() : childTree.findPositions(key.childFields());
-        TreeProbe mergedParents = new TreeProbe(editor, catalog, parentTree);
         TreeProbe committedParents =
                 new TreeProbe(changes.openNextCursor(catalog.getRootPage(parentTree), parentTree.order()), parentTree);
         changes.compareTree(catalog.getRootPage(childTree), childTree.order(), (rowid, previous, entry) -> {

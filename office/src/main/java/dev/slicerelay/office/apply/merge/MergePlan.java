@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,13 @@ final class MergePlan {
         for (Step step : steps.values()) {
             for (Operation operation : catalog.getTriggerOperations(getTableName(step.key.table()))) {
                 inspectTriggers(inspector, new StepKey(step.key.table(), operation));
+            }
+        }
+        // The delivery may unblock the pending changes of any table. That matters only to a local child table.
+        int tableCount = listLocalReferences().isEmpty() ? 0 : schema.tables().size();
+        for (int table = 0; table < tableCount; table++) {
+            for (Operation operation : catalog.getTriggerOperations(getTableName(table))) {
+                inspectTriggers(inspector, new StepKey(table, operation));
             }
         }
         for (long sqlStepCount = -1; sqlStepCount < countSqlSteps(); ) {
@@ -192,6 +200,27 @@ final class MergePlan {
         if (reason != null) {
             tableSteps.forEach(step -> excludeStep(step, reason));
         }
+    }
+
+    /** Returns the foreign keys from local tables to replicated ones. */
+    List<KeyReference> listLocalReferences() {
+        Set<String> replicated = schema.tables().stream()
+                .map(table -> Statements.foldAsciiCase(
+                        LayoutCatalog.getTableName(table).name()))
+                .collect(Collectors.toSet());
+        return KeyReference.groupByTable(schema, catalog.getForeignKeys(), false).values().stream()
+                .flatMap(List::stream)
+                .filter(key -> replicated.contains(key.parent().name())
+                        && !replicated.contains(key.child().name()))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether the triggers of a replicated table may access the child of one of {@link #listLocalReferences}. */
+    boolean mayTriggersAccessChild(KeyReference reference) {
+        return accesses.values().stream()
+                .anyMatch(found -> found.tables().contains(reference.child().name())
+                        || found.tables().contains(SavedValues.ENTRY_TABLE.name()));
     }
 
     /** Returns why {@code table} is not merged, or null if it is. */

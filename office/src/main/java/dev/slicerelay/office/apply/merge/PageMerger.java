@@ -16,7 +16,6 @@ import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.ConflictException;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
-import dev.slicerelay.sqlitefile.OverlayEdit;
 import dev.slicerelay.sqlitefile.ShadowEditor;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
@@ -171,10 +170,7 @@ public final class PageMerger {
         private final @Nullable SchemaExtension extension;
         private final SegmentedMerge delivery;
         private final SortSpace space;
-        private long mergedRowCountDelta;
-        private @Nullable OverlayEdit overlay;
-        /** The number of violations that {@link #overlay} accounts for. */
-        private long overlayViolationCount;
+        private final RemainderRunner remainder;
 
         PreparedMerge(
                 MergeRequest request,
@@ -187,11 +183,13 @@ public final class PageMerger {
             this.extension = extension;
             this.delivery = delivery;
             this.space = space;
+            remainder = new RemainderRunner(
+                    delivery.getRemainder(), request, requireNonNull(PageAccess.findAccess(dialect)));
         }
 
         @Override
         public long getRowCount() {
-            return delivery.estimateRowCount();
+            return delivery.estimateRowCount() + remainder.estimateEquivalentRowCount();
         }
 
         @Override
@@ -209,7 +207,7 @@ public final class PageMerger {
                                 "_slicerelay_schema", Map.of("definition", SchemaCodec.encodeSchema(request.schema())));
                 delivery.getLastSegment().putRows(SchemaExtension.EXCEPTION_TABLE, extension.getExceptions());
             }
-            mergedRowCountDelta = delivery.mergeReplicatedTables(editor);
+            long mergedRowCountDelta = delivery.mergeReplicatedTables(editor);
             StateTables.StoredState state = request.nextState().apply(mergedRowCountDelta);
             delivery.getLastSegment()
                     .putSingletonRow(
@@ -221,45 +219,18 @@ public final class PageMerger {
                                     "row_count", state.rowCount(),
                                     "commit_count", state.commitCount()));
             delivery.getLastSegment().mergeOwnTables(editor);
-            return delivery.getRemainder().isEmpty()
-                    ? new MergeOutcome.Merged(state, mergedRowCountDelta, null)
-                    : applyRemainder(editor);
+            return remainder.startRemainder(editor, new MergeOutcome.Merged(state, mergedRowCountDelta, null));
         }
 
-        private MergeOutcome.Merged applyRemainder(DatabaseEditor editor) throws IOException {
-            close();
-            Remainder remainder = delivery.getRemainder();
-            overlay = editor.openOverlay(space.getDirectory());
-            overlayViolationCount = remainder.getViolationCount();
-            long rowCountDelta = RemainderTransaction.applyRemainder(
-                    remainder, request, mergedRowCountDelta, overlay, requireNonNull(PageAccess.findAccess(dialect)));
-            return new MergeOutcome.Merged(
-                    request.nextState().apply(rowCountDelta), rowCountDelta, remainder.findLargestSqlTable());
-        }
-
-        /** The remainder runs again if other connections have changed what it has read. */
         @Override
-        public MergeOutcome.Merged completePages(DatabaseEditor editor, MergeOutcome.Merged result) throws IOException {
-            Remainder remainder = delivery.getRemainder();
-            if (remainder.isEmpty()
-                    || (overlay != null
-                            && overlayViolationCount == remainder.getViolationCount()
-                            && editor.tryAdoptOverlay(overlay))) {
-                return result;
-            }
-            LOG.debug("Running the SQL of a page merge under the write lock, after another program's commit");
-            MergeOutcome.Merged repeated = applyRemainder(editor);
-            if (!editor.tryAdoptOverlay(requireNonNull(overlay))) {
-                throw new IllegalStateException("an overlay has become invalid under the write lock");
-            }
-            return repeated;
+        public MergeOutcome.Merged completePages(DatabaseEditor editor, MergeOutcome.Merged result)
+                throws IOException, SQLException {
+            return remainder.completeRemainder(editor);
         }
 
         @Override
         public void close() throws IOException {
-            if (overlay != null) {
-                overlay.close();
-            }
+            remainder.close();
         }
 
         @Override
@@ -270,6 +241,7 @@ public final class PageMerger {
                 extension.rebaseObjects(editor, space, movedRoots);
             }
             delivery.revalidateReferences(editor, changes);
+            remainder.rebaseRemainder(editor, changes);
         }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what a merge leaves to SQL, which {@link RemainderTransaction} then runs. Not thread-safe. */
@@ -22,7 +23,6 @@ final class Remainder {
     private final Map<Integer, Long> sqlRowCounts = new TreeMap<>();
 
     private final Map<KeyReference, RecordLog> violations = new LinkedHashMap<>();
-    private long violationCount;
 
     Remainder(Schema schema, LayoutCatalog catalog, MergePlan plan, SortSpace space) {
         this.schema = schema;
@@ -61,6 +61,10 @@ final class Remainder {
         sqlRowCounts.merge(tableIndex, rowCount, Long::sum);
     }
 
+    long countSqlRows() {
+        return sqlRowCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     long countTriggeredSqlRows() {
         return sqlRowCounts.entrySet().stream()
                 .filter(table -> !catalog.getTriggerOperations(
@@ -91,21 +95,23 @@ final class Remainder {
                 .computeIfAbsent(
                         reference, _ -> new RecordLog(reference.parentColumns().size(), space))
                 .addRecord(value);
-        violationCount++;
     }
 
     Map<KeyReference, RecordLog> getViolations() {
         return violations;
     }
 
-    /** Only this part of the remainder grows in a rebase. */
-    long getViolationCount() {
-        return violationCount;
+    /** Counts the violations of the references that match {@code filter}. Only this part of the remainder grows in a rebase. */
+    long countViolations(Predicate<KeyReference> filter) {
+        return violations.entrySet().stream()
+                .filter(values -> filter.test(values.getKey()))
+                .mapToLong(values -> values.getValue().getRecordCount())
+                .sum();
     }
 
     boolean isEmpty() {
         return sqlRowCounts.isEmpty()
-                && violationCount == 0
+                && violations.isEmpty()
                 && mergedTables.values().stream().allMatch(TableRemainder::isEmpty);
     }
 }

@@ -108,12 +108,15 @@ final class TriggerReplay {
     /** The target has only the triggers of {@link #operation}, so one of the two statements fires none. A rollback would reparse
      * the schema, since the transaction has created that table, so a failure that has changed no row gets none. */
     private boolean tryReplay(long firstRowid, long lastRowid, int rowCount) throws SQLException {
-        SQLException error = dialect.getTransactions().runInSavepoint(() -> {
-            if (session.executeUpdate(insertSql, firstRowid, lastRowid) < rowCount
-                    || session.executeUpdate("DELETE FROM " + TriggerCopies.TABLE) < rowCount) {
-                throw RejectedWriteException.forIgnoredChange();
-            }
-        }, true);
+        SQLException error = dialect.getTransactions()
+                .runInSavepoint(
+                        () -> {
+                            if (session.executeUpdate(insertSql, firstRowid, lastRowid) < rowCount
+                                    || session.executeUpdate("DELETE FROM " + TriggerCopies.TABLE) < rowCount) {
+                                throw RejectedWriteException.forIgnoredChange();
+                            }
+                        },
+                        true);
         if (error != null && !dialect.classifyError(error).isCausedByRow()) {
             throw error;
         }

@@ -1,8 +1,9 @@
 package dev.slicerelay.office.apply.rows;
 
-import dev.slicerelay.model.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.slicerelay.model.ExceptionEntry.State;
+import dev.slicerelay.model.Hashing;
 
 /**
  * Why a change cannot be applied.
@@ -14,7 +15,8 @@ record PendingCause(State state, String reason, String blocker, boolean definite
     private static final int MAX_REASON_LENGTH = 1000;
 
     long computeHash() {
-        long hash = Hashing.addLong(Hashing.hashBytes(reason.getBytes(UTF_8)), Hashing.hashBytes(blocker.getBytes(UTF_8)));
+        long hash =
+                Hashing.addLong(Hashing.hashBytes(reason.getBytes(UTF_8)), Hashing.hashBytes(blocker.getBytes(UTF_8)));
         return Hashing.addLong(hash, 2L * state.ordinal() + (definite ? 1 : 0));
     }
 

@@ -410,11 +410,7 @@ public final class PendingChanges implements AutoCloseable {
     }
 
     void forEachInPhase(int table, Phase phase, SqlConsumer<List<Change>> consumer) throws SQLException {
-        forEachBatch(
-                "INDEXED BY change_phase WHERE " + IN_PHASE,
-                table,
-                phase,
-                consumer);
+        forEachBatch("INDEXED BY change_phase WHERE " + IN_PHASE, table, phase, consumer);
     }
 
     /** Visits the changes of {@code table} among {@code ids}. */
@@ -474,10 +470,14 @@ public final class PendingChanges implements AutoCloseable {
             tables.deleteExceptions(removed);
         } while (!removed.isEmpty());
         for (int table : listTables()) {
-            forEachBatch("INDEXED BY change_phase WHERE saved_hash IS NOT hash AND " + IN_PHASE, table, Phase.BLOCKED, batch -> {
-                storedSizeReader.accept(batch);
-                tables.putExceptions(schema, batch);
-            });
+            forEachBatch(
+                    "INDEXED BY change_phase WHERE saved_hash IS NOT hash AND " + IN_PHASE,
+                    table,
+                    Phase.BLOCKED,
+                    batch -> {
+                        storedSizeReader.accept(batch);
+                        tables.putExceptions(schema, batch);
+                    });
         }
         sql.executeUpdate(
                 "UPDATE change SET phase = ?, saved_hash = hash, stored_image = NULL WHERE phase = ?",

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class ShadowTransaction implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowTransaction.class);
 
+    /** Work that takes longer should not run under the write lock. */
+    public static final Duration MAX_LOCKED_WORK = Duration.ofMillis(200);
+
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMillis(SqliteSessions.BUSY_TIMEOUT_MILLIS);
     private static final Duration READER_TIMEOUT = Duration.ofMillis(500);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -137,15 +140,15 @@ public final class ShadowTransaction implements AutoCloseable {
 
     /**
      * Rebases the editor in rounds, of which only the last takes the write lock, and keeps it. The first round that finds a commit
-     * runs without the lock, since it has to list the pages of the b-trees.
+     * runs without the lock, since it has to list the pages of the b-trees. So does one after a slow round, whose work may need repeating.
      */
     public void catchUp(Rebaser rebaser) throws IOException, SQLException {
+        boolean wasSlow = true;
         for (int round = 0; ; round++) {
             endSnapshot();
             requireNonNull(pages).syncPages();
-            int maxFrameCount = round == MAX_ROUND_COUNT
-                    ? Integer.MAX_VALUE
-                    : round == 0 ? 0 : MAX_LOCKED_FRAME_COUNT << (round - 1);
+            int maxFrameCount =
+                    round == MAX_ROUND_COUNT ? Integer.MAX_VALUE : wasSlow ? 0 : MAX_LOCKED_FRAME_COUNT << (round - 1);
             if (countNewFrames() <= maxFrameCount) {
                 commit = SqlitePageTransaction.beginTransaction(session, log);
                 if (countNewFrames() <= maxFrameCount) {
@@ -158,7 +161,9 @@ public final class ShadowTransaction implements AutoCloseable {
                 commit = null;
             }
             pollWrites.run();
+            long startNanos = System.nanoTime();
             rebaseEditor(beginSnapshot(), rebaser);
+            wasSlow = System.nanoTime() - startNanos > MAX_LOCKED_WORK.toNanos();
         }
     }
 
