@@ -2,6 +2,7 @@ package dev.slicerelay.capture.feed;
 
 import dev.slicerelay.capture.horizon.Horizons;
 import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.install.Installer;
 import dev.slicerelay.control.OfficeTracker;
 import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Retries;
@@ -103,7 +104,7 @@ final class JournalMaintainer implements AutoCloseable {
                 getRotationIntervalMillis());
         // A restore creates the triggers itself, and fails if they exist. A parallel one may create the marker first.
         if (!isBeingRestored(connection)) {
-            Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "protect-segments.sql"));
+            Sql.executeUpdate(connection, Sql.getResource(Installer.class, "protect-segments.sql"));
         }
     }
 

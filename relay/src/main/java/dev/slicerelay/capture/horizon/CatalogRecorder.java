@@ -159,17 +159,24 @@ public final class CatalogRecorder {
         parameters.addAll(officeStep.parameters());
         List<String> statements = new ArrayList<>(List.of(APPEND_STATE, officeStep.sql()));
         WriteNames.addStatement(compilations.active(), statements, parameters);
-        if (SourceFormat.readFormat(snapshot).isAtLeast(SourceFormat.V7)) {
-            statements.add(Sql.getResource(CatalogRecorder.class, "store-statement-tables.sql"));
-            parameters.add(compilations.getTarget().statementRelationIds().stream()
-                    .mapToLong(Long::longValue)
-                    .toArray());
-        }
+        addStatementTables(snapshot, compilations.getTarget(), statements, parameters);
         Sql.executeUpdate(snapshot, String.join(";\n", statements) + ";\nCOMMIT", parameters.toArray());
         snapshot.setAutoCommit(true);
         unreachedTableListener.accept(unreachedTables);
         triggers.normalizeTriggers();
         return true;
+    }
+
+    /** Adds the statement that stores which tables have {@code capture: statement}. */
+    private static void addStatementTables(
+            Connection snapshot, Compilation target, List<String> statements, List<@Nullable Object> parameters)
+            throws SQLException {
+        if (SourceFormat.readFormat(snapshot).isAtLeast(SourceFormat.V7)) {
+            statements.add(Sql.getResource(CatalogRecorder.class, "store-statement-tables.sql"));
+            parameters.add(target.statementRelationIds().stream()
+                    .mapToLong(Long::longValue)
+                    .toArray());
+        }
     }
 
     private static DeliveryPolicy readPolicy(
