@@ -59,7 +59,7 @@ final class NumberTransforms {
     private boolean indexValues(long[] values, int count) {
         dictionary.clearEntries(MAX_ENTRY_COUNT + 1);
         for (int index = 0; index < count && dictionary.getEntryCount() <= MAX_ENTRY_COUNT; index++) {
-            results[index] = dictionary.addNumber(values[index]) - 1;
+            results[index] = dictionary.addNumber(values[index]) - 1L;
         }
         return dictionary.getEntryCount() <= MAX_ENTRY_COUNT;
     }
