@@ -87,7 +87,9 @@ final class DelayProbe {
         }
         long roundTripNanos = nowNanos - pingNanos;
         periodMinNanos = Math.min(periodMinNanos, roundTripNanos);
-        if (isPingValid) {
+        if (isPingValid && !pacer.isActive(pingNanos)) {
+            pacer.getDelay().recordIdleDelay(roundTripNanos - getMinNanos());
+        } else if (isPingValid) {
             pacer.getDelay().recordAnswer(this, roundTripNanos - getMinNanos(), nowNanos);
         }
         if (pacer.isActive(nowNanos) || pingCount < INITIAL_PING_COUNT) {

@@ -1,4 +1,5 @@
 package dev.slicerelay.delivery;
+import java.util.Arrays;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,8 +20,16 @@ final class UplinkDelay {
     /** A ping that is this late frees its entry, because its connection may be dead. */
     private static final long PING_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** They span several seconds, so that the transfers of a relay which has started a little earlier do not count as idle delay. */
+    private static final int IDLE_SAMPLE_COUNT = 128;
+
     private final Map<Object, Measurement> measurements = new HashMap<>();
     private long estimateNanos;
+
+    /** A ring of the latest delays while the relay had no bulk transfers. */
+    private final long[] idleDelays = new long[IDLE_SAMPLE_COUNT];
+
+    private int nextIdleIndex;
 
     /** {@code baseNanos} is the typical round trip without a queue. */
     record Estimate(long baseNanos, long delayNanos) {
@@ -64,6 +73,12 @@ final class UplinkDelay {
                 probe, (_, previous) -> new Measurement(previous.baseNanos(), delayNanos, nowNanos, false));
     }
 
+    /** Records a delay that the relay's own transfers cannot have caused, as after a change of route. It counts as part of the base. */
+    synchronized void recordIdleDelay(long delayNanos) {
+        idleDelays[nextIdleIndex] = delayNanos;
+        nextIdleIndex = (nextIdleIndex + 1) % idleDelays.length;
+    }
+
     synchronized void removeProbe(Object probe) {
         measurements.remove(probe);
     }
@@ -88,7 +103,8 @@ final class UplinkDelay {
                 .mapToLong(Measurement::baseNanos)
                 .sorted()
                 .toArray();
-        return Optional.of(new Estimate(bases[bases.length / 2], estimateNanos));
+        long idleNanos = Math.min(estimateNanos, Arrays.stream(idleDelays).sorted().toArray()[idleDelays.length / 4]);
+        return Optional.of(new Estimate(bases[bases.length / 2] + idleNanos, estimateNanos - idleNanos));
     }
 
     private void removeExpired(long nowNanos) {

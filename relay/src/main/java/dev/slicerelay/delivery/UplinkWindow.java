@@ -64,8 +64,9 @@ final class UplinkWindow {
         double baseSeconds = estimate.baseNanos() / 1e9;
         double targetSeconds = baseSeconds + Math.min(MIN_TARGET_DELAY_SECONDS + baseSeconds, MAX_DELAY_SECONDS);
         double factor = Math.min(MAX_GROWTH_FACTOR, targetSeconds * 1e9 / Math.max(1, estimate.getRoundTripNanos()));
-        // A delay with another cause than the transfers, such as busy processors, does not lower their rate.
-        double minCount = bytesPerSecond * (baseSeconds + MAX_DELAY_SECONDS) / inFlightBytes;
+        // A delay with another cause than the transfers, such as busy processors, does not lower their rate. Without the
+        // added transfer, a window of one or two could round down to itself for ever.
+        double minCount = 1 + bytesPerSecond * (baseSeconds + MAX_DELAY_SECONDS) / inFlightBytes;
         double nextCount =
                 Math.max(1 + factor * sendingCount, Math.min(Math.max(transferCount, SAFE_TRANSFER_COUNT), minCount));
         fullSinceNanos = sendingCount < getTransferCount() ? nowNanos : fullSinceNanos;

@@ -65,7 +65,26 @@ class UplinkWindowTest {
     }
 
     @Test
-    void keepsItsSizeThroughAPauseAtTheStartOfAMove() {
+    void recoversAloneAlthoughItsBaseRoundTripIsOutdated() {
+        baseSeconds = 0.001;
+        foreignDelaySeconds = 0.04;
+        linkBytesPerSecond = 5.5e6;
+        List<UplinkWindow> windows = createWindows(1);
+        collapseWindow(windows.getFirst());
+
+        runRounds(windows, 125e6, 20);
+
+        assertThat(runRounds(windows, 125e6, 100).utilization()).isGreaterThan(0.85);
+    }
+
+    /** A pause of the relay delays its pings and stops its transfers. */
+    private void collapseWindow(UplinkWindow window) {
+        nowNanos += 10 * ROUND_NANOS;
+        window.adaptSize(new UplinkDelay.Estimate((long) (baseSeconds * 1e9), 900_000_000), window.getTransferCount(), 0, nowNanos);
+        assertThat(window.getTransferCount()).isLessThan(4);
+    }
+
+    @Test void keepsItsSizeThroughAPauseAtTheStartOfAMove() {
         UplinkWindow window = new UplinkWindow(IN_FLIGHT_BYTES, 0);
         window.restart(0);
 
