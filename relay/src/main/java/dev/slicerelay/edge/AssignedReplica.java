@@ -1,4 +1,6 @@
 package dev.slicerelay.edge;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,7 +41,9 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
     /** Counted from the batch's first record. */
     private static final long EARLY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-    private final Path spillDirectory;
+    private static final int LOGGED_ROW_COUNT = 100_000;
+
+private final Path spillDirectory;
     private final LongSupplier nanoClock;
     private final int earlyRowCount;
 
@@ -137,7 +141,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
             case FeedRecord.Commit commit -> {
                 try (StagedUpdate staged = openUpdate()) {
                     update = null;
-                    commitUpdate(staged, commit);
+ commitAndLogUpdate(staged, commit);
                 }
             }
             case FeedRecord.EmptyBatches batches ->
@@ -202,6 +206,21 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
                     + requireStore().getPosition());
         }
         var _ = startUpdate(begin);
+    }
+
+    private void commitAndLogUpdate(StagedUpdate staged, FeedRecord.Commit commit) {
+        long receivedNanos = nanoClock.getAsLong();
+        long writtenRowCount = staged.getTakenRowCount();
+        commitUpdate(staged, commit);
+        if (staged.begin == null && staged.getRowCount() >= LOGGED_ROW_COUNT) {
+            LOG.info(
+                    "Received {} rows of the horizon from {} in {} ms, wrote {} of them meanwhile, and committed them in {} ms",
+                    staged.getRowCount(),
+                    Instant.EPOCH.plus(commit.position().createdMicros(), ChronoUnit.MICROS),
+                    Duration.ofNanos(receivedNanos - staged.startNanos).toMillis(),
+                    writtenRowCount,
+                    Duration.ofNanos(nanoClock.getAsLong() - receivedNanos).toMillis());
+        }
     }
 
     private void commitUpdate(StagedUpdate staged, FeedRecord.Commit commit) {

@@ -151,7 +151,7 @@ final class EdgeSession implements Link.Listener {
         if (!hasWork && !isStepRunning && !current.hasUnsentData()) {
             throttle.endBurst();
         }
-        if (hasWork && !isStepRunning && !current.hasUnsentData()) {
+        if (hasWork && !isStepRunning && current.needsStep()) {
             hasWork = false;
             isStepRunning = true;
             step = CompletableFuture.supplyAsync(current.producer::runStep, hub.workers)

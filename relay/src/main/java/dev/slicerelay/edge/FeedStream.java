@@ -18,13 +18,20 @@ final class FeedStream implements AutoCloseable {
     /** Other messages of the connection wait for at most this much of a large row. */
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
-    final long id;
+    private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
+
+ final long id;
     final FeedProducer producer;
 
     private final Deque<FeedMessage.Data> unconsumed = new ArrayDeque<>();
     private final Deque<FeedMessage.Data> unsent = new ArrayDeque<>();
     private long consumedBytes;
     private long sentBytes;
+    private long unsentBytes;
+
+    /** What the edge has processed in about its last four polls. A pause of an office waits behind this much. */
+    private long readAheadBytes;
+
     private boolean isRebuild;
 
     FeedStream(long id, FeedProducer producer) {
@@ -42,6 +49,7 @@ final class FeedStream implements AutoCloseable {
     }
 
     private void addRecord(byte[] record) {
+ unsentBytes += record.length;
         for (int start = 0; start < record.length; ) {
             int end = start + Math.min(MAX_MESSAGE_BYTES, record.length - start);
             unsent.add(new FeedMessage.Data(
@@ -55,6 +63,11 @@ final class FeedStream implements AutoCloseable {
         return !unsent.isEmpty();
     }
 
+    /** Returns whether the producer should run, so that it converts the next rows while the link sends the last. */
+    boolean needsStep() {
+        return unsentBytes <= Math.min(readAheadBytes, MAX_READ_AHEAD_BYTES);
+    }
+
     /** Sends what {@code link}, the edge's credit and {@code throttle} allow. */
     void sendData(Link link, FeedThrottle throttle) {
         long previousBytes = sentBytes;
@@ -64,7 +77,8 @@ final class FeedStream implements AutoCloseable {
                 && throttle.tryAcquireBytes(unsent.element().bytes().length, isRebuild)) {
             unconsumed.add(unsent.remove());
             sentBytes += unconsumed.getLast().bytes().length;
-            link.send(unconsumed.getLast());
+            unsentBytes -= unconsumed.getLast().bytes().length;
+ link.send(unconsumed.getLast());
         }
         if (sentBytes > previousBytes) {
             link.flush();
@@ -72,9 +86,10 @@ final class FeedStream implements AutoCloseable {
     }
 
     void acknowledgeBytes(long totalBytes) {
+        long previousBytes = consumedBytes;
         while (!unconsumed.isEmpty() && consumedBytes + unconsumed.element().bytes().length <= totalBytes) {
-            consumedBytes += unconsumed.remove().bytes().length;
-        }
+            consumedBytes += unconsumed.remove().bytes().length; }
+        readAheadBytes = readAheadBytes * 3 / 4 + consumedBytes - previousBytes;
     }
 
     /** Makes the stream continue after {@code totalBytes}, or returns false if no retained message starts there. */
@@ -83,7 +98,8 @@ final class FeedStream implements AutoCloseable {
         while (!unconsumed.isEmpty()) {
             unsent.addFirst(unconsumed.removeLast());
         }
-        sentBytes = consumedBytes;
+        unsentBytes += sentBytes - consumedBytes;
+ sentBytes = consumedBytes;
         return consumedBytes == totalBytes;
     }
 
