@@ -244,7 +244,8 @@ final class FieldSplitter {
         writeCommonPrefix(fieldEnds);
         long lengthBits = 0;
         for (int index = 0; index < valueCount; index++) {
-            lengths[index] = (long) fieldEnds[index] - starts[index]; lengthBits |= lengths[index];
+            lengths[index] = (long) fieldEnds[index] - starts[index];
+            lengthBits |= lengths[index];
         }
         if (lengthBits == 0) {
             return;

@@ -63,6 +63,7 @@ final class DeliveryLoop {
     private boolean hasAcknowledged;
     private boolean isTimerPending;
     private boolean isAwaitingHorizon;
+    private boolean isAwaitingThread;
 
     DeliveryLoop(
             DeliveryServices services,
@@ -191,12 +192,21 @@ final class DeliveryLoop {
         if (isReconciliationRequired() && !canRepairSeparately()) {
             beginWork(createReconciliation());
         } else if (!tryBeginRepair() && pacer.getPollDelayNanos(nowNanos) == 0) {
+            isAwaitingThread = isAwaitingThread || !link.tryStartWork(this::onThreadAvailable);
+            if (isAwaitingThread) {
+                return;
+            }
             deliverChanges(nowNanos);
         }
         if (machine.isIdle()) {
             schedulePoll(
                     Math.max(pacer.getPollDelayNanos(nowNanos), auditor.isRepairRequired() ? REPAIR_POLL_NANOS : 0));
         }
+    }
+
+    private void onThreadAvailable() {
+        isAwaitingThread = false;
+        office.executor().runTask(this::poll);
     }
 
     void onAck(Message.Ack ack) {

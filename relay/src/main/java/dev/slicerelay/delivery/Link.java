@@ -30,6 +30,14 @@ public interface Link extends Executor {
     /** Runs {@code task} on the owning thread after {@code delayNanos}. */
     void schedule(Runnable task, long delayNanos);
 
+    /**
+     * Returns whether the owning thread has time to plan and encode a delivery now. If not, it runs {@code retry} when it has, after those of
+     * the links that asked earlier.
+     */
+    default boolean tryStartWork(Runnable retry) {
+        return true;
+    }
+
     /** Flushes what can be sent promptly and closes the connection. */
     void close();
 

@@ -1,7 +1,7 @@
 package dev.slicerelay.delivery;
-import java.util.Arrays;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -103,7 +103,8 @@ final class UplinkDelay {
                 .mapToLong(Measurement::baseNanos)
                 .sorted()
                 .toArray();
-        long idleNanos = Math.min(estimateNanos, Arrays.stream(idleDelays).sorted().toArray()[idleDelays.length / 4]);
+        long idleNanos =
+                Math.min(estimateNanos, Arrays.stream(idleDelays).sorted().toArray()[idleDelays.length / 4]);
         return Optional.of(new Estimate(bases[bases.length / 2] + idleNanos, estimateNanos - idleNanos));
     }
 

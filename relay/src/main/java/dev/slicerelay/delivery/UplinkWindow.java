@@ -64,7 +64,8 @@ final class UplinkWindow {
         double baseSeconds = estimate.baseNanos() / 1e9;
         double targetSeconds = baseSeconds + Math.min(MIN_TARGET_DELAY_SECONDS + baseSeconds, MAX_DELAY_SECONDS);
         double factor = Math.min(MAX_GROWTH_FACTOR, targetSeconds * 1e9 / Math.max(1, estimate.getRoundTripNanos()));
-        // A delay with another cause than the transfers, such as busy processors, does not lower their rate. Without the
+        // A delay with another cause than the transfers, such as busy processors, does not lower their rate. Without
+        // the
         // added transfer, a window of one or two could round down to itself for ever.
         double minCount = 1 + bytesPerSecond * (baseSeconds + MAX_DELAY_SECONDS) / inFlightBytes;
         double nextCount =

@@ -1,6 +1,4 @@
 package dev.slicerelay.edge;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +16,8 @@ import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.replica.StoreReplica;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class AssignedReplica extends StoreReplica<AssignedStore> {
 
     private static final int LOGGED_ROW_COUNT = 100_000;
 
-private final Path spillDirectory;
+    private final Path spillDirectory;
     private final LongSupplier nanoClock;
     private final int earlyRowCount;
 
@@ -141,7 +141,7 @@ private final Path spillDirectory;
             case FeedRecord.Commit commit -> {
                 try (StagedUpdate staged = openUpdate()) {
                     update = null;
- commitAndLogUpdate(staged, commit);
+                    commitAndLogUpdate(staged, commit);
                 }
             }
             case FeedRecord.EmptyBatches batches ->

@@ -20,7 +20,7 @@ final class FeedStream implements AutoCloseable {
 
     private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
- final long id;
+    final long id;
     final FeedProducer producer;
 
     private final Deque<FeedMessage.Data> unconsumed = new ArrayDeque<>();
@@ -49,7 +49,7 @@ final class FeedStream implements AutoCloseable {
     }
 
     private void addRecord(byte[] record) {
- unsentBytes += record.length;
+        unsentBytes += record.length;
         for (int start = 0; start < record.length; ) {
             int end = start + Math.min(MAX_MESSAGE_BYTES, record.length - start);
             unsent.add(new FeedMessage.Data(
@@ -78,7 +78,7 @@ final class FeedStream implements AutoCloseable {
             unconsumed.add(unsent.remove());
             sentBytes += unconsumed.getLast().bytes().length;
             unsentBytes -= unconsumed.getLast().bytes().length;
- link.send(unconsumed.getLast());
+            link.send(unconsumed.getLast());
         }
         if (sentBytes > previousBytes) {
             link.flush();
@@ -88,7 +88,8 @@ final class FeedStream implements AutoCloseable {
     void acknowledgeBytes(long totalBytes) {
         long previousBytes = consumedBytes;
         while (!unconsumed.isEmpty() && consumedBytes + unconsumed.element().bytes().length <= totalBytes) {
-            consumedBytes += unconsumed.remove().bytes().length; }
+            consumedBytes += unconsumed.remove().bytes().length;
+        }
         readAheadBytes = readAheadBytes * 3 / 4 + consumedBytes - previousBytes;
     }
 
@@ -99,7 +100,7 @@ final class FeedStream implements AutoCloseable {
             unsent.addFirst(unconsumed.removeLast());
         }
         unsentBytes += sentBytes - consumedBytes;
- sentBytes = consumedBytes;
+        sentBytes = consumedBytes;
         return consumedBytes == totalBytes;
     }
 

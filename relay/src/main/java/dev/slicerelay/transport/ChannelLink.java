@@ -6,11 +6,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 
 /** A {@link Link} on a Netty channel. A task that throws ends the connection, as a listener that throws does. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports failures through the pipeline.
 final class ChannelLink implements Link {
+    private static final ThreadLocal<WorkQueue> WORK_QUEUES = new ThreadLocal<>();
+
     private final Channel channel;
     private final FrameDecoder decoder;
     private final OutboundQueue outbound;
@@ -92,6 +95,16 @@ final class ChannelLink implements Link {
     @Override
     public void schedule(Runnable task, long delayNanos) {
         channel.eventLoop().schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public boolean tryStartWork(Runnable retry) {
+        if (WORK_QUEUES.get() == null) {
+            EventLoop loop = channel.eventLoop();
+            WORK_QUEUES.set(new WorkQueue(
+                    System::nanoTime, (task, delayNanos) -> loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS)));
+        }
+        return WORK_QUEUES.get().tryStartWork(() -> runTask(retry));
     }
 
     @Override

@@ -80,11 +80,16 @@ class UplinkWindowTest {
     /** A pause of the relay delays its pings and stops its transfers. */
     private void collapseWindow(UplinkWindow window) {
         nowNanos += 10 * ROUND_NANOS;
-        window.adaptSize(new UplinkDelay.Estimate((long) (baseSeconds * 1e9), 900_000_000), window.getTransferCount(), 0, nowNanos);
+        window.adaptSize(
+                new UplinkDelay.Estimate((long) (baseSeconds * 1e9), 900_000_000),
+                window.getTransferCount(),
+                0,
+                nowNanos);
         assertThat(window.getTransferCount()).isLessThan(4);
     }
 
-    @Test void keepsItsSizeThroughAPauseAtTheStartOfAMove() {
+    @Test
+    void keepsItsSizeThroughAPauseAtTheStartOfAMove() {
         UplinkWindow window = new UplinkWindow(IN_FLIGHT_BYTES, 0);
         window.restart(0);
 

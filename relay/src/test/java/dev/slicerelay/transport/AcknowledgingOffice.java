@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiConsumer;
 
 /** The least that a current office can do: it acknowledges each delivery at once, and decodes no row. */
@@ -16,10 +17,14 @@ final class AcknowledgingOffice extends ByteToMessageDecoder {
     /** A slice of this size is not audited during a benchmark. */
     private static final long REPORTED_ROW_COUNT = 1_000_000_000;
 
+    /** The longest time between two messages to any office. A real office looks for another relay after 1.75 s. */
+    static final LongAccumulator MAX_SILENCE_NANOS = new LongAccumulator(Math::max, 0);
+
     private final String officeId;
     private final long schemaHash;
     private final BiConsumer<Position, Position> commitListener;
     private Position position;
+    private long lastMessageNanos = System.nanoTime();
 
     AcknowledgingOffice(
             String officeId, long schemaHash, Position position, BiConsumer<Position, Position> commitListener) {
@@ -36,6 +41,8 @@ final class AcknowledgingOffice extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        MAX_SILENCE_NANOS.accumulate(System.nanoTime() - lastMessageNanos);
+        lastMessageNanos = System.nanoTime();
         while (input.readableBytes() >= Integer.BYTES
                 && input.readableBytes() >= Integer.BYTES + input.getInt(input.readerIndex())) {
             byte[] body = new byte[input.readInt()];

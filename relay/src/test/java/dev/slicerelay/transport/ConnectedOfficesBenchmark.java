@@ -248,10 +248,11 @@ public final class ConnectedOfficesBenchmark implements SessionObserver {
         Collections.sort(lags);
         System.out.printf(
                 Locale.ROOT,
-                "lag p50 %d ms, p99 %d ms, max %d ms; %,.0f deliveries/s of %.1f rows; relay %.2f cores, %d us a delivery; offices %.2f cores; compiler %d ms so far%n",
+                "lag p50 %d ms, p99 %d ms, max %d ms; silence %d ms; %,.0f deliveries/s of %.1f rows; relay %.2f cores, %d us a delivery; offices %.2f cores; compiler %d ms so far%n",
                 lags.get(lags.size() / 2),
                 lags.get(lags.size() - 1 - lags.size() / 100),
                 lags.getLast(),
+                AcknowledgingOffice.MAX_SILENCE_NANOS.getThenReset() / 1_000_000,
                 count * 1e9 / elapsedNanos,
                 (double) rowCount.sumThenReset() / count,
                 relayNanos / elapsedNanos,
