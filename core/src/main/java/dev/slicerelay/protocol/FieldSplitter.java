@@ -147,8 +147,11 @@ final class FieldSplitter {
                 && countDistinctTokens(separator, 0, tokenCount + 1) <= distinctCount + distinctCount / 2) {
             tokenCount++;
         }
-        for (int index = 0; index < valueCount; index++) {
-            tokenEnds[index] = skipTokens(starts[index], ends[index], separator, tokenCount);
+        System.arraycopy(starts, 0, tokenEnds, 0, valueCount);
+        for (int token = 0; token < tokenCount; token++) {
+            for (int index = 0; index < valueCount; index++) {
+                tokenEnds[index] = findTokenEnd(tokenEnds[index], ends[index], separator);
+            }
         }
         if (repeats) {
             writeDictionaryField(tokenEnds);
@@ -208,14 +211,22 @@ final class FieldSplitter {
     }
 
     private int findTokenEnd(int start, int end, int separator) {
-        for (int offset = start + 1; offset < end; offset += Long.BYTES) {
-            long differences = (long) LONG_VIEW.get(bytes, offset) ^ (separator * LOW_BITS);
-            long zeroBytes = (differences - LOW_BITS) & ~differences & HIGH_BITS;
-            if (zeroBytes != 0) {
-                return Math.min(end, offset + (Long.numberOfTrailingZeros(zeroBytes) >>> 3));
+        for (int offset = start + 1; offset < end; offset += 2 * Long.BYTES) {
+            // It reads two words at once, because a branch between them would often be mispredicted.
+            int first = findByte((long) LONG_VIEW.get(bytes, offset), separator);
+            int second = findByte((long) LONG_VIEW.get(bytes, offset + Long.BYTES), separator);
+            int index = first + (first / Long.BYTES) * second;
+            if (index < 2 * Long.BYTES) {
+                return Math.min(end, offset + index);
             }
         }
         return end;
+    }
+
+    /** Returns the index of the first byte of {@code word} that equals {@code value}, or 8. */
+    private static int findByte(long word, int value) {
+        long differences = word ^ (value * LOW_BITS);
+        return Long.numberOfTrailingZeros((differences - LOW_BITS) & ~differences & HIGH_BITS) >>> 3;
     }
 
     private void startField(Kind kind) {

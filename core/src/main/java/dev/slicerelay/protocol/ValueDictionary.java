@@ -3,6 +3,7 @@ package dev.slicerelay.protocol;
 import static dev.slicerelay.protocol.StringFields.LONG_VIEW;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Numbers the distinct numbers or byte strings of one column, from 1 and in the order of their first occurrence. A search is bounded, so
@@ -11,6 +12,12 @@ import java.util.Arrays;
 final class ValueDictionary {
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final int MAX_PROBE_COUNT = 8;
+    private static final int KEY_BYTES = 2 * Long.BYTES;
+
+    /** The mask at an index keeps the first {@code index - 8} bytes of a word. */
+    private static final long[] BYTE_MASKS = IntStream.rangeClosed(-Long.BYTES, KEY_BYTES)
+            .mapToLong(byteCount -> byteCount >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, byteCount))) - 1)
+            .toArray();
 
     private final char[] slots = new char[4 * ChunkCodec.MAX_ROW_COUNT + MAX_PROBE_COUNT];
     private int hashShift;
@@ -18,6 +25,7 @@ final class ValueDictionary {
 
     // These are indexed by entry number.
     private final long[] keys = new long[ChunkCodec.MAX_ROW_COUNT + 1];
+    private final long[] secondKeys = new long[ChunkCodec.MAX_ROW_COUNT + 1];
     private final int[] starts = new int[ChunkCodec.MAX_ROW_COUNT + 1];
     private final int[] lengths = new int[ChunkCodec.MAX_ROW_COUNT + 1];
 
@@ -56,35 +64,31 @@ final class ValueDictionary {
         return addEntry(slot, value);
     }
 
-    /** Returns the number of an equal entry, or else adds one and returns 0. Eight readable bytes must follow the string. */
+    /** Returns the number of an equal entry, or else adds one and returns 0. {@link StringFields#PADDING_BYTES} must follow the string. */
     int addString(byte[] bytes, int start, int length) {
-        long key = 0;
-        int offset = start;
-        for (; offset <= start + length - Long.BYTES; offset += Long.BYTES) {
-            key = Long.rotateLeft((key ^ (long) LONG_VIEW.get(bytes, offset)) * HASH_MULTIPLIER, Integer.SIZE);
+        // A branch on the length of a short string would often be mispredicted.
+        int maskIndex = Math.min(length, KEY_BYTES);
+        long firstKey = (long) LONG_VIEW.get(bytes, start) & BYTE_MASKS[Long.BYTES + maskIndex];
+        long secondKey = (long) LONG_VIEW.get(bytes, start + Long.BYTES) & BYTE_MASKS[maskIndex];
+        long hash = (firstKey + length) * HASH_MULTIPLIER ^ secondKey;
+        for (int offset = length - Long.BYTES; offset > Long.BYTES; offset -= Long.BYTES) {
+            hash = Long.rotateLeft(hash * HASH_MULTIPLIER, Integer.SIZE) ^ (long) LONG_VIEW.get(bytes, start + offset);
         }
-        key ^= (long) LONG_VIEW.get(bytes, offset) & ~(-1L << (length * Byte.SIZE));
-        int slot = (int) (((key + length) * HASH_MULTIPLIER) >>> hashShift);
+        int slot = (int) ((hash * HASH_MULTIPLIER) >>> hashShift);
         for (int lastSlot = slot + MAX_PROBE_COUNT - 1; slots[slot] != 0 && slot < lastSlot; slot++) {
             int entry = slots[slot];
-            if (keys[entry] == key && lengths[entry] == length && hasEqualWords(bytes, starts[entry], start, length)) {
+            if (((keys[entry] ^ firstKey) | (secondKeys[entry] ^ secondKey) | (lengths[entry] ^ length)) == 0
+                    && (length <= KEY_BYTES
+                            || Arrays.equals(
+                                    bytes, starts[entry], starts[entry] + length, bytes, start, start + length))) {
                 return entry;
             }
         }
-        int entry = addEntry(slot, key);
+        int entry = addEntry(slot, firstKey);
+        secondKeys[entry] = secondKey;
         starts[entry] = start;
         lengths[entry] = length;
         return 0;
-    }
-
-    /** Compares the whole words of two strings. If those and the keys are equal, then so are the remaining bytes. */
-    private static boolean hasEqualWords(byte[] bytes, int firstStart, int secondStart, int length) {
-        for (int offset = 0; offset <= length - Long.BYTES; offset += Long.BYTES) {
-            if ((long) LONG_VIEW.get(bytes, firstStart + offset) != (long) LONG_VIEW.get(bytes, secondStart + offset)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private int addEntry(int slot, long key) {
