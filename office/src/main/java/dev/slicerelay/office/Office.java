@@ -10,7 +10,7 @@ import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
-import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
+import dev.slicerelay.office.apply.sqlite.session.TemporaryFiles;
 import dev.slicerelay.office.outbox.OutboxSession;
 import dev.slicerelay.office.outbox.PollingThread;
 import dev.slicerelay.protocol.Endpoint;

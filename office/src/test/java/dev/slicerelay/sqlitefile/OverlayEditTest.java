@@ -3,7 +3,7 @@ package dev.slicerelay.sqlitefile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sqlite.OverlayFile;
+import dev.slicerelay.office.apply.sqlite.overlay.OverlayFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

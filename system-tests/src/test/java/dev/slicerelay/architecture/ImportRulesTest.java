@@ -102,6 +102,14 @@ class ImportRulesTest {
     }
 
     @Test
+    void sqliteDialectImportsPointOneWay() {
+        assertImportOrder(Stream.of("syntax", "session", "storage", "values", "schema", "overlay")
+                .map(name -> "office.apply.sqlite." + name)
+                .toArray(String[]::new));
+        assertNoImport("office.apply.sqlite.*..", "office.apply.sqlite");
+    }
+
+    @Test
     void sqliteFileFormatKnowsNothingOfSlices() {
         classes()
                 .that()

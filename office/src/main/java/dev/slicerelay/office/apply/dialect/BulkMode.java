@@ -4,6 +4,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Writes with foreign keys suspended, which are then validated for whole tables, or for the written values. */
 public interface BulkMode {
@@ -20,6 +21,11 @@ public interface BulkMode {
 
     /** Precedes the writes of a transaction in bulk mode. */
     default void beginWrites() throws SQLException {}
+
+    /** Returns the indexes whose names start with {@code prefix}, if an index prevents an application's DROP COLUMN. */
+    default List<String> listBlockingIndexes(String prefix) throws SQLException {
+        return List.of();
+    }
 
     /** Returns whether dropping an index in a transaction has no effect on readers. */
     default boolean canDropIndexes() {

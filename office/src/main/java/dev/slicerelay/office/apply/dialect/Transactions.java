@@ -130,6 +130,11 @@ public abstract class Transactions {
         return null;
     }
 
+    /** Returns false if no table has a constraint whose violation ends the transaction, whatever its savepoints. */
+    public boolean mayHaveRollbackClause() throws SQLException {
+        return false;
+    }
+
     /** Runs {@code action} so that a local trigger's refusal ends only its statement. */
     public void runWithoutTriggerRollbacks(SqlAction action) throws SQLException {
         action.run();

@@ -72,11 +72,7 @@ final class ChildIndexer {
     }
 
     private void commitDrops() throws SQLException {
-        for (String name : dialect.getSession()
-                .queryList(
-                        "SELECT name FROM sqlite_schema WHERE type = 'index' AND name GLOB ?",
-                        result -> result.getString(1),
-                        ChildIndexes.NAME_PREFIX + "*")) {
+        for (String name : dialect.getBulkMode().listBlockingIndexes(ChildIndexes.NAME_PREFIX)) {
             dialect.getTransactions().beginTransaction();
             commitStatement("DROP INDEX IF EXISTS " + SqlText.quoteName(name));
         }

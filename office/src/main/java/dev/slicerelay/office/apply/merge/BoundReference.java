@@ -1,6 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
-import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

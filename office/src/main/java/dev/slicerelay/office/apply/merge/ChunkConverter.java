@@ -5,7 +5,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
-import dev.slicerelay.office.apply.sqlite.FieldEncoder;
+import dev.slicerelay.office.apply.sqlite.values.FieldEncoder;
 import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;

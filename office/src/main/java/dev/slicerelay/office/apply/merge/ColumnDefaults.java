@@ -2,8 +2,8 @@ package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteAffinity;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import java.io.IOException;

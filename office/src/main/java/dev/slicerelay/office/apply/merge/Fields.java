@@ -2,8 +2,8 @@ package dev.slicerelay.office.apply.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.slicerelay.office.apply.sqlite.FieldEncoder;
-import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteAffinity;
+import dev.slicerelay.office.apply.sqlite.values.FieldEncoder;
 import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;

@@ -5,7 +5,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.office.apply.sqlite.PageAccess;
-import dev.slicerelay.office.apply.sqlite.PageSnapshot;
+import dev.slicerelay.office.apply.sqlite.storage.PageSnapshot;
 import dev.slicerelay.sqlitefile.PageVerifier;
 import dev.slicerelay.sqlitefile.RecordReader;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.FieldEncoder;
+import dev.slicerelay.office.apply.sqlite.values.FieldEncoder;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.sqlitefile.PathPrefetcher;
 import dev.slicerelay.sqlitefile.PathPrefetcher.Continuation;

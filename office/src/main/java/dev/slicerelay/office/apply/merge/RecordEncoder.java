@@ -1,6 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
-import dev.slicerelay.office.apply.sqlite.FieldEncoder;
+import dev.slicerelay.office.apply.sqlite.values.FieldEncoder;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.BatchSorter;
 import dev.slicerelay.sqlitefile.KeyOrder;

@@ -3,7 +3,7 @@ package dev.slicerelay.office.apply.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.office.apply.sqlite.PageAccess;
-import dev.slicerelay.office.apply.sqlite.ShadowTransaction;
+import dev.slicerelay.office.apply.sqlite.storage.ShadowTransaction;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.OverlayEdit;

@@ -10,7 +10,7 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.PlainColumns;
+import dev.slicerelay.office.apply.sqlite.syntax.PlainColumns;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.HashSet;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.merge.TableLayout.ComputedIndex;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.PlainColumns;
+import dev.slicerelay.office.apply.sqlite.syntax.PlainColumns;
 import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.KeyOrder;

@@ -2,7 +2,7 @@ package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.OverlayFile;
+import dev.slicerelay.office.apply.sqlite.overlay.OverlayFile;
 import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.InPlaceEditor;

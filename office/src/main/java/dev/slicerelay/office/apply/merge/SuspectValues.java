@@ -3,7 +3,7 @@ package dev.slicerelay.office.apply.merge;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.PlainColumns;
+import dev.slicerelay.office.apply.sqlite.syntax.PlainColumns;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.slicerelay.office.apply.merge;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sqlite.TriggerCopies;
+import dev.slicerelay.office.apply.sqlite.overlay.TriggerCopies;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;

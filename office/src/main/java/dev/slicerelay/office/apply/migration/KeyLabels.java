@@ -292,10 +292,9 @@ public final class KeyLabels {
 
     private void updateTable(TableName table, String clauses) throws SQLException {
         // A trigger may write to a table whose constraint would end the transaction.
-        String prefix =
-                session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%CONFLICT%ROLLBACK%'")
-                        ? "UPDATE OR ABORT " + table.toSql()
-                        : dialect.getLocalValueSyntax().formatUpdatePrefix(catalog.getTable(table));
+        String prefix = dialect.getTransactions().mayHaveRollbackClause()
+                ? "UPDATE OR ABORT " + table.toSql()
+                : dialect.getLocalValueSyntax().formatUpdatePrefix(catalog.getTable(table));
         String sql = prefix + " SET " + clauses;
         dialect.getRowStatements().runWithoutChecks(() -> session.executeSql(sql));
     }

@@ -8,7 +8,7 @@ import dev.slicerelay.office.apply.DeliveredKeys;
 import dev.slicerelay.office.apply.rows.DeliveredRows;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.UnkeyedRows;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
+import dev.slicerelay.office.apply.sqlite.session.TemporaryFiles;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;

@@ -7,7 +7,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
-import dev.slicerelay.office.apply.sqlite.TemporaryFiles;
+import dev.slicerelay.office.apply.sqlite.session.TemporaryFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

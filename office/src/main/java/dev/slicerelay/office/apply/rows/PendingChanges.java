@@ -11,7 +11,7 @@ import dev.slicerelay.office.apply.catalog.Reference;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
 import dev.slicerelay.protocol.RowStub;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -1,12 +1,13 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import static dev.slicerelay.office.apply.sqlite.SqliteTableDefinition.findKeyword;
-import static dev.slicerelay.office.apply.sqlite.SqliteTableDefinition.removeQualifiers;
-import static dev.slicerelay.office.apply.sqlite.SqliteTableDefinition.splitTokens;
+import static dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition.findKeyword;
+import static dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition.removeQualifiers;
+import static dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition.splitTokens;
 
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -251,7 +252,7 @@ final class ForeignKeyActions {
     private static String formatDelete(LocalForeignKey key, String oldValues) {
         String child = key.child().toSql();
         String childColumns = "(" + SqlText.quoteNames(key.childColumns()) + ")";
-        if (SqliteDialect.NAME_ORDER.compare(key.child().name(), key.parent().name()) != 0) {
+        if (SqliteSyntax.NAME_ORDER.compare(key.child().name(), key.parent().name()) != 0) {
             return "DELETE FROM " + child + formatChildFilter(key, oldValues);
         }
         return "DELETE FROM " + child + " WHERE " + childColumns + " IN (WITH RECURSIVE _slicerelay_deleted ("

@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sqlite.overlay.OverlayFile;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.storage.DatabaseFiles;
+import dev.slicerelay.office.apply.sqlite.storage.ShadowTransaction;
+import dev.slicerelay.office.apply.sqlite.storage.SqlitePageTransaction;
 import dev.slicerelay.sqlitefile.PathPrefetcher;
 import dev.slicerelay.sqlitefile.wal.NativeFile;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
@@ -15,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes to a SQLite office database by pages instead of statements. */
 public final class PageAccess {
-    private static final String TESTED_PLATFORM = "Linux amd64";
-
     private final SqliteDialect dialect;
 
     private PageAccess(SqliteDialect dialect) {
@@ -30,15 +33,9 @@ public final class PageAccess {
 
     /** Returns null if page transactions may be used. */
     public @Nullable String findUnsupportedReason() {
-        return isPlatformSupported() ? null : "page merges are not supported on " + getPlatform();
-    }
-
-    static boolean isPlatformSupported() {
-        return getPlatform().equals(TESTED_PLATFORM);
-    }
-
-    private static String getPlatform() {
-        return System.getProperty("os.name") + " " + System.getProperty("os.arch");
+        return DatabaseFiles.isPlatformSupported()
+                ? null
+                : "page merges are not supported on " + DatabaseFiles.getPlatform();
     }
 
     public Path getPath() {
@@ -58,7 +55,7 @@ public final class PageAccess {
     /** Opens a writer on {@code file}, which is a version of this database. */
     public Dialect openOverlay(OverlayFile file) throws SQLException {
         SqlSession session =
-                file.openSession("PRAGMA foreign_keys = ON", "PRAGMA cache_size = -" + SqliteBackend.WRITER_CACHE_KIB);
+                file.openSession("PRAGMA foreign_keys = ON", "PRAGMA cache_size = -" + SqliteSessions.WRITER_CACHE_KIB);
         try {
             return new SqliteDialect(session, dialect.getSurrogates(), null);
         } catch (SQLException e) {

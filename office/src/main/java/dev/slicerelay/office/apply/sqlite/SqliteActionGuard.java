@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,8 +71,7 @@ final class SqliteActionGuard {
                     "BEFORE " + event,
                     key.child(),
                     "SELECT RAISE(ABORT, "
-                            + new SqliteLocalValueSyntax()
-                                    .quoteLiteral(RowStatements.ACTION_MESSAGE + " in table " + key.child())
+                            + SqliteSyntax.quoteLiteral(RowStatements.ACTION_MESSAGE + " in table " + key.child())
                             + ") FROM " + released + " WHERE NOT EXISTS (SELECT 1 FROM "
                             + key.parent().toSql()
                             + " WHERE (" + SqlText.quoteNames(columns) + ") IS (" + values + "))");

@@ -8,6 +8,12 @@ import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.storage.DatabaseFiles;
+import dev.slicerelay.office.apply.sqlite.storage.FileIdentity;
+import dev.slicerelay.office.apply.sqlite.storage.RemovedValueEraser;
+import dev.slicerelay.office.apply.sqlite.storage.WalCheckpointer;
+import dev.slicerelay.office.apply.sqlite.storage.WriterDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.module.ModuleDescriptor;
@@ -34,9 +40,6 @@ public final class SqliteBackend implements Backend {
     /** The page size without page merges. SQL applies a large delivery a third faster with it. */
     static final int SQL_PAGE_BYTES = 2048;
 
-    /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
-    static final int WRITER_CACHE_KIB = 1024;
-
     /** A guess, which bounds what a delivery to other tables wastes. */
     private static final long PREFETCHED_BYTES_PER_ROW = 512;
 
@@ -57,7 +60,7 @@ public final class SqliteBackend implements Backend {
 
     /** {@code allowsMerges} tells whether large deliveries are page merges, where the platform supports those. */
     public SqliteBackend(Path path, boolean allowsMerges) {
-        pageBytes = allowsMerges && PageAccess.isPlatformSupported() ? PAGE_BYTES : SQL_PAGE_BYTES;
+        pageBytes = allowsMerges && DatabaseFiles.isPlatformSupported() ? PAGE_BYTES : SQL_PAGE_BYTES;
         try {
             Path directory = requireNonNull(path.toAbsolutePath().getParent());
             if (Files.isDirectory(path)) {
@@ -126,7 +129,7 @@ public final class SqliteBackend implements Backend {
                 "PRAGMA foreign_keys = ON",
                 "PRAGMA wal_autocheckpoint = 0",
                 "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
-                "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
+                "PRAGMA cache_size = -" + SqliteSessions.WRITER_CACHE_KIB);
         writerDescriptor.findDescriptor();
         writtenFile = FileIdentity.readIdentity(file);
         writer = new SqliteDialect(session, surrogates, file);
@@ -142,7 +145,7 @@ public final class SqliteBackend implements Backend {
     /** Which tables change is not known yet. A table's rows are mostly appended or adjacent, and its index entries scattered. */
     @Override
     public void prefetchIndexes(List<Table> tables, long rowCount) {
-        if (!PageAccess.isPlatformSupported()) {
+        if (!DatabaseFiles.isPlatformSupported()) {
             return;
         }
         SqliteDialect dialect = requireNonNull(writer);

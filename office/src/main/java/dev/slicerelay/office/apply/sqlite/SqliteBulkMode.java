@@ -11,7 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Bulk mode in SQLite, whose readers never see a dropped index. */
-record SqliteBulkMode(SqlSession session) implements BulkMode {
+public record SqliteBulkMode(SqlSession session) implements BulkMode {
     @Override
     public boolean isAllowed() {
         return true;
@@ -40,5 +40,13 @@ record SqliteBulkMode(SqlSession session) implements BulkMode {
     @Override
     public boolean hasOrphan(LocalCatalog.LocalForeignKey key) throws SQLException {
         return new OrphanScanner(session).hasOrphan(key);
+    }
+
+    @Override
+    public List<String> listBlockingIndexes(String prefix) throws SQLException {
+        return session.queryList(
+                "SELECT name FROM sqlite_schema WHERE type = 'index' AND name GLOB ?",
+                result -> result.getString(1),
+                prefix + "*");
     }
 }

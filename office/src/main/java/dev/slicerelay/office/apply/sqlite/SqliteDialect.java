@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -16,10 +15,17 @@ import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.schema.DigitsColumns;
+import dev.slicerelay.office.apply.sqlite.schema.SqliteSchemaStatements;
+import dev.slicerelay.office.apply.sqlite.session.NativeStatement;
+import dev.slicerelay.office.apply.sqlite.storage.IntegrityCheck;
+import dev.slicerelay.office.apply.sqlite.storage.WriteAheadLog;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteSyntax;
+import dev.slicerelay.office.apply.sqlite.values.SqliteFunctions;
+import dev.slicerelay.office.apply.sqlite.values.SqliteValueCodec;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +34,6 @@ import org.sqlite.SQLiteException;
 
 /** A connection to a SQLite office database. */
 final class SqliteDialect implements Dialect {
-    static final Comparator<String> NAME_ORDER = Comparator.comparing(Statements::foldAsciiCase);
 
     private final SqlSession session;
     private final Surrogates surrogates;
@@ -40,19 +45,13 @@ final class SqliteDialect implements Dialect {
     SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable Path writtenFile) throws SQLException {
         this.session = session;
         this.surrogates = surrogates;
-        registerFunctions(session);
+        SqliteFunctions.registerFunctions(session);
         digitsColumns = new DigitsColumns(this);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
         rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding), digitsColumns);
         monitor = new SqliteWriteMonitor(this);
         transactions = new SqliteTransactions(this, rowStatements, monitor, writtenFile);
-    }
-
-    static void registerFunctions(SqlSession session) throws SQLException {
-        ExactNumberFunction.registerFunction(session.getConnection());
-        DigitsFunctions.registerFunctions(session.getConnection());
-        OfficeConnectionFunction.registerFunction(session.getConnection());
     }
 
     Surrogates getSurrogates() {
@@ -110,7 +109,7 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public LocalCatalog readCatalog() throws SQLException {
-        return new LocalCatalog(session, "sqlite", NAME_ORDER);
+        return new LocalCatalog(session, "sqlite", SqliteSyntax.NAME_ORDER);
     }
 
     @Override

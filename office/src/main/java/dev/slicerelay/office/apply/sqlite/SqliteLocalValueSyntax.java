@@ -5,6 +5,9 @@ import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteSyntax;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition;
+import dev.slicerelay.office.apply.sqlite.values.OfficeConnectionFunction;
 import java.util.List;
 
 /** Saves each value with its own storage class, in a column without affinity. */
@@ -16,7 +19,7 @@ final class SqliteLocalValueSyntax implements LocalValueSyntax {
 
     @Override
     public String quoteLiteral(String text) {
-        return "'" + text.replace("'", "''") + "'";
+        return SqliteSyntax.quoteLiteral(text);
     }
 
     @Override

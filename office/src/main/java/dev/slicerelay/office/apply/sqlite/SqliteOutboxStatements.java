@@ -6,6 +6,10 @@ import dev.slicerelay.office.apply.dialect.OutboxStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteAffinity;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteSyntax;
+import dev.slicerelay.office.apply.sqlite.values.SqliteValueCodec;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +139,7 @@ final class SqliteOutboxStatements implements OutboxStatements {
 
     @Override
     public String formatLiteral(String text) {
-        return new SqliteLocalValueSyntax().quoteLiteral(text);
+        return SqliteSyntax.quoteLiteral(text);
     }
 
     @Override

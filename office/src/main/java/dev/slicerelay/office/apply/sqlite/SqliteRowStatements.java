@@ -18,6 +18,10 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.office.apply.sqlite.TableStatements.Template;
+import dev.slicerelay.office.apply.sqlite.schema.DigitsColumns;
+import dev.slicerelay.office.apply.sqlite.session.NativeStatement;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.values.SqliteValueCodec;
 import dev.slicerelay.protocol.Operation;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -99,13 +103,19 @@ final class SqliteRowStatements implements RowStatements {
 
     private void setLargeCache(boolean value) throws SQLException {
         if (hasLargeCache != value) {
-            session.executeSql("PRAGMA cache_size = -" + (value ? TRIGGER_CACHE_KIB : SqliteBackend.WRITER_CACHE_KIB));
+            session.executeSql("PRAGMA cache_size = -" + (value ? TRIGGER_CACHE_KIB : SqliteSessions.WRITER_CACHE_KIB));
             hasLargeCache = value;
         }
     }
 
-    ForeignKeyActions getLocalKeys() {
-        return localKeys;
+    /** Throws if the writes so far have left a row of a local table without its parent. */
+    void checkLocalReferences() throws SQLException {
+        localKeys.checkReferences();
+    }
+
+    /** Follows a rollback. */
+    void discardLocalReferences() {
+        localKeys.clearState();
     }
 
     /** Must precede the commit. */

@@ -10,6 +10,11 @@ import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.schema.RollbackClauses;
+import dev.slicerelay.office.apply.sqlite.schema.RollbackTriggers;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.storage.DatabaseFiles;
+import dev.slicerelay.office.apply.sqlite.storage.WriteAheadLog;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -34,7 +39,7 @@ final class SqliteTransactions extends Transactions {
     private final RollbackTriggers rollbackTriggers;
     private final RollbackClauses rollbackClauses;
     private final MachineQueue queue = MachineQueue.forCurrentUser();
-    /** Null for a reader, and for the writer of an {@link OverlayFile}. */
+    /** Null for a reader, and for the writer of an {@code OverlayFile}. */
     private @Nullable WriteAheadLog log;
 
     private OptionalLong maxOrphanCount = OptionalLong.empty();
@@ -145,13 +150,18 @@ final class SqliteTransactions extends Transactions {
             initialCounts.put(table, orphans.countOrphans(table));
         }
         return () -> {
-            rowStatements.getLocalKeys().checkReferences();
+            rowStatements.checkLocalReferences();
             for (Map.Entry<TableName, Long> initial : initialCounts.entrySet()) {
                 if (orphans.countOrphans(initial.getKey()) > initial.getValue()) {
                     throw RejectedWriteException.forOrphan(initial.getKey());
                 }
             }
         };
+    }
+
+    @Override
+    public boolean mayHaveRollbackClause() throws SQLException {
+        return session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%CONFLICT%ROLLBACK%'");
     }
 
     @Override
@@ -167,7 +177,7 @@ final class SqliteTransactions extends Transactions {
         if (maxOrphanCount.isPresent() && orphans.countAllOrphans() > maxOrphanCount.getAsLong()) {
             throw new RejectedWriteException("FOREIGN KEY constraint failed");
         }
-        rowStatements.getLocalKeys().checkReferences();
+        rowStatements.checkLocalReferences();
         rowStatements.dropGuards();
         rollbackTriggers.restoreTriggers();
         rollbackClauses.restoreClauses();
@@ -181,7 +191,7 @@ final class SqliteTransactions extends Transactions {
 
     @Override
     public void rollbackTransaction() throws SQLException {
-        rowStatements.getLocalKeys().clearState();
+        rowStatements.discardLocalReferences();
         if (log == null) {
             SqliteSessions.rollbackSession(session);
         } else {

@@ -5,6 +5,7 @@ import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -286,7 +287,7 @@ final class SqliteTriggerGuard {
     }
 
     private static String formatAbort(String message) {
-        return "SELECT RAISE(ABORT, " + new SqliteLocalValueSyntax().quoteLiteral(message) + ")";
+        return "SELECT RAISE(ABORT, " + SqliteSyntax.quoteLiteral(message) + ")";
     }
 
     private static String formatIsOtherRow(BoundTable table, String row) {

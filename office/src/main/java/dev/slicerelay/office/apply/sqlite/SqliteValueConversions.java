@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Expressions for any SQLite that give a value of a pending write the form in which {@link SqliteValueCodec} will store it. */
+/** Expressions for any SQLite that give a value of a pending write the form in which {@code SqliteValueCodec} will store it. */
 final class SqliteValueConversions {
     private static final Pattern PADDED_TYPE = Pattern.compile("character\\((\\d+)\\)");
     private static final String ALL_BYTES = IntStream.range(0, 256)

@@ -7,6 +7,8 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.storage.WriteAheadLog;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteSyntax;
 import dev.slicerelay.sqlitefile.PageOwnership;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import dev.slicerelay.sqlitefile.wal.WalPosition;
@@ -124,7 +126,7 @@ final class SqliteWriteMonitor implements WriteMonitor, AutoCloseable {
     }
 
     private Trees readTrees(Schema schema) throws SQLException {
-        Set<String> replicatedNames = new TreeSet<>(SqliteDialect.NAME_ORDER);
+        Set<String> replicatedNames = new TreeSet<>(SqliteSyntax.NAME_ORDER);
         schema.tables()
                 .forEach(
                         table -> replicatedNames.add(dialect.getTableName(table).name()));

@@ -1,10 +1,11 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import static dev.slicerelay.office.apply.sqlite.SqliteTableDefinition.splitTokens;
-import static dev.slicerelay.office.apply.sqlite.SqliteTableDefinition.unquoteName;
+import static dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition.splitTokens;
+import static dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition.unquoteName;
 
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.sqlite.syntax.SqliteTableDefinition;
 import java.util.Collections;
 import java.util.List;
 

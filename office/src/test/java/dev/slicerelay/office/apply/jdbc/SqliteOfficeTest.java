@@ -9,7 +9,7 @@ import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
-import dev.slicerelay.office.apply.sqlite.WalCheckpointer;
+import dev.slicerelay.office.apply.sqlite.storage.WalCheckpointer;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
 import java.io.IOException;

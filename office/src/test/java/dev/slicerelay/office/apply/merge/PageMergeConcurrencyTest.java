@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.office.apply.jdbc.TestOffice;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

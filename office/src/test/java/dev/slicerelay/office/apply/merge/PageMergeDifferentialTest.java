@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.office.apply.jdbc.ConcurrentWriter;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
 import dev.slicerelay.office.apply.strategy.SizeThresholds;
 import dev.slicerelay.protocol.Message;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

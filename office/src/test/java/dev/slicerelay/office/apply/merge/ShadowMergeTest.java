@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.slicerelay.office.apply.jdbc.ConcurrentWriter;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

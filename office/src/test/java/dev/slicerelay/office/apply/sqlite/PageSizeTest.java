@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.office.apply.jdbc.TestOffice;
+import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;

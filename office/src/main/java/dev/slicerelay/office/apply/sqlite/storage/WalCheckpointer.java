@@ -1,0 +1,258 @@
+package dev.slicerelay.office.apply.sqlite.storage;
+
+import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.MachineQueue;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the WAL of a SQLite file, normally without delaying a commit. The writer's thread calls every method.
+ *
+ * <p>The WAL restarts only if a write transaction begins when all of it is checkpointed and no reader uses it. A {@link
+ * CheckpointPass} copies the bulk while commits continue, and the writer then copies the remainder between two transactions. If
+ * that has led to no restart and the WAL is oversized, the writer waits for the readers in a {@link WalTruncation}.
+ */
+public final class WalCheckpointer {
+    /** A checkpoint is due at a WAL size between three quarters of this and all of it. */
+    public static final long THRESHOLD_BYTES = 16 * 1024L * 1024;
+
+    /** The size to which a restarted WAL is truncated. It has room for the commits during a checkpoint. */
+    public static final long RETAINED_BYTES = THRESHOLD_BYTES + THRESHOLD_BYTES / 8;
+
+    /** The size of a database file whose first load is still in the WAL. */
+    private static final long MAX_EMPTY_FILE_BYTES = 1024 * 1024;
+
+    private static final long OVERSIZED_BYTES = 3 * THRESHOLD_BYTES;
+
+    /** An oversized WAL gets a pass this often, even without commits. */
+    private static final Duration PASS_INTERVAL = Duration.ofSeconds(3);
+
+    /** After the writer has waited for readers in vain, it waits again after this time, or when the WAL has grown by half. */
+    private static final Duration WAIT_INTERVAL = Duration.ofMinutes(1);
+
+    /** Somewhat below SQLite's default {@code wal_autocheckpoint}. */
+    private static final int RESERVED_PAGE_COUNT = 750;
+    /** The disk counts as shared for this long after checkpoints or large deliveries of different offices have overlapped. */
+    private static final long SHARED_DISK_MILLIS = 60_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
+
+    private final DatabaseFiles files;
+    private final SqlSession writer;
+    private final BooleanSupplier isMachineContended;
+    private final long pageSize;
+    private final CheckpointLock lock;
+    private final MachineQueue checkpointQueue = MachineQueue.forCheckpoints();
+    private final MachineQueue deliveryQueue = MachineQueue.forCurrentUser();
+    private Generation generation = new Generation(0);
+    private @Nullable CheckpointPass pass;
+    private long diskCheckSecond;
+    private boolean wasDiskShared;
+
+    /** The WAL since its last restart. Sizes exclude frame headers. */
+    private static final class Generation {
+        final long salt;
+        long sizeBytes;
+        long largestCommitBytes;
+
+        /** Offices with equal write rates on one disk would checkpoint together if this were not random. */
+        long dueBytes = ThreadLocalRandom.current().nextLong(THRESHOLD_BYTES * 3 / 4, THRESHOLD_BYTES);
+
+        /** The size at the end of the last pass, or 0. */
+        long passEndBytes;
+
+        long passEndNanos;
+
+        /** The size at the last wait for readers, or 0. */
+        long waitBytes;
+
+        long waitNanos;
+        boolean hasLongReaders;
+
+        Generation(long salt) {
+            this.salt = salt;
+        }
+
+        boolean isRestartOverdue() {
+            return passEndBytes > 0 && sizeBytes >= OVERSIZED_BYTES;
+        }
+
+        boolean isPassDue() {
+            return sizeBytes >= dueBytes
+                    || (isRestartOverdue() && System.nanoTime() - passEndNanos >= PASS_INTERVAL.toNanos());
+        }
+
+        boolean isWaitDue() {
+            return sizeBytes >= waitBytes + waitBytes / 2 || System.nanoTime() - waitNanos >= WAIT_INTERVAL.toNanos();
+        }
+
+        /** Returns the size at which the writer waits for the pass. */
+        long getMaxBytes() {
+            return Math.max(OVERSIZED_BYTES, passEndBytes + Math.max(THRESHOLD_BYTES, passEndBytes / 4))
+                    + 2 * largestCommitBytes;
+        }
+    }
+
+    WalCheckpointer(DatabaseFiles files, SqlSession writer, long pageSize, BooleanSupplier isMachineContended) {
+        this.isMachineContended = isMachineContended;
+        this.files = files;
+        this.writer = writer;
+        this.pageSize = pageSize;
+        lock = new CheckpointLock(files);
+    }
+
+    /** Precedes the release of the write lock after a large commit, for which an application may be waiting. */
+    void reserveCheckpoint() {
+        if (pass == null || pass.isDone()) {
+            lock.tryAcquireLease();
+        }
+    }
+
+    /** Called after each commit. */
+    void startPassIfDue() throws SQLException {
+        boolean isLargeCommit = measureGrowth() > THRESHOLD_BYTES;
+        // After a large commit, the remainder of a finished pass is too large for the writer to copy.
+        if (pass == null ? generation.isPassDue() : isLargeCommit && pass.isDone()) {
+            pass = new CheckpointPass(
+                    files, lock, isMachineContended, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
+            if (isLargeCommit && files.getPath().toFile().length() < MAX_EMPTY_FILE_BYTES) {
+                // All offices of a machine may be loading, and would otherwise checkpoint together once they are live.
+                pass.startCopy();
+            }
+        } else if (pass != null) {
+            if (isLargeCommit) {
+                pass.recordLargeCommit();
+            }
+            if (generation.sizeBytes >= generation.getMaxBytes() - THRESHOLD_BYTES / 4) {
+                // A postponed pass gets time to end before the writer has to wait for it.
+                pass.endPostponement();
+            }
+        } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize && isDiskShared()) {
+            // An application would checkpoint seven times as often, and saturate a disk that many offices share.
+            lock.tryAcquireLease();
+        } else {
+            lock.releaseLock();
+        }
+    }
+
+    /** The result is cached for a second, because it reads the attributes of files. */
+    private boolean isDiskShared() {
+        long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+        if (second != diskCheckSecond) {
+            diskCheckSecond = second;
+            wasDiskShared = checkpointQueue.wasContendedWithin(SHARED_DISK_MILLIS)
+                    || deliveryQueue.wasContendedWithin(SHARED_DISK_MILLIS);
+        }
+        return wasDiskShared;
+    }
+
+    /** Returns the number of bytes that were committed since the last call. */
+    private long measureGrowth() throws SQLException {
+        WalIndexHeader header = files.getWalIndex().readHeader();
+        if (header.getSalt() != generation.salt) {
+            generation = new Generation(header.getSalt());
+        }
+        long addedBytes = header.getFrameCount() * pageSize - generation.sizeBytes;
+        generation.sizeBytes += addedBytes;
+        generation.largestCommitBytes = Math.max(generation.largestCommitBytes, addedBytes);
+        return addedBytes;
+    }
+
+    /** Called before each write transaction. */
+    void completePassIfDue() {
+        if (pass == null || !(pass.isDone() || generation.sizeBytes >= generation.getMaxBytes())) {
+            return;
+        }
+        boolean wasBlocked = pass.awaitEnd();
+        pass = null;
+        lock.releaseLock();
+        runOrWarn(files, () -> copyRemainder(wasBlocked));
+        if (generation.sizeBytes >= generation.dueBytes || generation.isRestartOverdue()) {
+            generation.passEndBytes = generation.sizeBytes;
+            generation.passEndNanos = System.nanoTime();
+            // A reader can prevent the restart.
+            generation.dueBytes = generation.sizeBytes + THRESHOLD_BYTES / 8;
+        }
+    }
+
+    private void copyRemainder(boolean wasBlocked) throws SQLException {
+        measureGrowth();
+        WalIndexHeader header = files.getWalIndex().readHeader();
+        if (pageSize * (header.getFrameCount() - header.getCheckpointedFrameCount()) > THRESHOLD_BYTES) {
+            // If the reader ended now, the copy would block the writers for too long.
+            generation.hasLongReaders |= wasBlocked && generation.isRestartOverdue();
+        } else if (!generation.isRestartOverdue()) {
+            CheckpointPass.copyFrames(writer);
+        } else if (generation.isWaitDue()) {
+            generation.waitBytes = generation.sizeBytes;
+            generation.waitNanos = System.nanoTime();
+            generation.hasLongReaders = !WalTruncation.awaitTruncation(writer);
+        } else {
+            generation.hasLongReaders = !WalTruncation.tryTruncate(writer, Duration.ZERO);
+        }
+    }
+
+    /** Called periodically outside transactions, so an oversized WAL also shrinks while the office commits nothing. */
+    public List<Warning> pollWarnings() throws SQLException {
+        startPassIfDue();
+        if (generation.sizeBytes >= OVERSIZED_BYTES && pass != null && pass.isDone()) {
+            completePassIfDue();
+        }
+        if (!generation.hasLongReaders) {
+            return List.of();
+        }
+        return List.of(
+                new Warning(
+                        Warning.Kind.OFFICE_WAL_LARGE,
+                        "The WAL of the office database has grown to more than "
+                                + Long.highestOneBit(generation.sizeBytes >> 20)
+                                + " MiB, because read transactions keep it from being reused. End them, or keep each under half a second."));
+    }
+
+    /** Moves all content into the database file, unless another connection prevents that. The writer must close afterwards. */
+    void emptyLog() {
+        awaitPass();
+        runOrWarn(files, () -> WalTruncation.tryTruncate(writer, Duration.ZERO));
+    }
+
+    /** Like {@link #awaitPass}, but drops a pass that has not begun to copy. A later commit starts another. */
+    void cancelPass() {
+        completePassIfDue();
+        if (pass != null) {
+            pass.cancelCopy();
+        }
+        awaitPass();
+        pass = null;
+    }
+
+    /** Also releases the checkpoint lock. */
+    public void awaitPass() {
+        if (pass != null) {
+            pass.awaitEnd();
+        }
+        lock.releaseLock();
+    }
+
+    static void runOrWarn(DatabaseFiles files, SqlSession.SqlAction checkpoint) {
+        try {
+            // The pages of an unlinked WAL would overwrite those that other connections have committed since.
+            if (files.isUnchanged()) {
+                checkpoint.run();
+            }
+        } catch (SQLException e) {
+            LOG.warn(
+                    "WAL checkpoint of {} failed and is retried after later commits: {}",
+                    files.getPath(),
+                    e.getMessage());
+        }
+    }
+}
