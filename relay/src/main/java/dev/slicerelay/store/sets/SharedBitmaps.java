@@ -71,7 +71,7 @@ final class SharedBitmaps {
             long[] bitmap = new long[wordCount];
             sets.addWords(set, bitmap);
             System.arraycopy(bitmap, 0, words, count * stride, wordCount);
-            buckets.setRelease(index, ((long) set << Integer.SIZE) | (count * stride));
+            buckets.setRelease(index, ((long) set << Integer.SIZE) | ((long) count * stride));
             setCount = count + 1;
         }
     }

@@ -90,8 +90,10 @@ final class SlotCounters {
 
     /** Decrements and increments the counters of a single block in one pass, whose branches do not depend on their values. */
     private int replaceBitmap(int block, int removedSet, int addedSet) {
-        long[] removed = oldWords = sets.clearBitmap(oldWords);
-        long[] added = newWords = sets.clearBitmap(newWords);
+        oldWords = sets.clearBitmap(oldWords);
+        newWords = sets.clearBitmap(newWords);
+        long[] removed = oldWords;
+        long[] added = newWords;
         sets.addWords(removedSet, removed);
         sets.addWords(addedSet, added);
         int planeCount = -heap.getInt(block, PLANE_COUNT);
