@@ -48,6 +48,9 @@ public final class KeyMigration implements AutoCloseable {
 
     private final BitSet tablesMappedById = new BitSet();
     private final List<MovedReference> movedReferences = new ArrayList<>();
+    /** Those whose columns may have kept the previous keys, or may get the new ones in a later delivery. */
+    private final List<MovedReference> unprovenReferences = new ArrayList<>();
+
     private boolean hasReloadedTable;
 
     /**
@@ -161,6 +164,8 @@ public final class KeyMigration implements AutoCloseable {
             if (!reference.needsEvidence()
                     || (keys != null && reference.keepsEncoding() && deliversNewKey(schema, reference, keys))) {
                 movedReferences.add(reference);
+            } else {
+                unprovenReferences.add(reference);
             }
         }
     }
@@ -219,13 +224,26 @@ public final class KeyMigration implements AutoCloseable {
             throws SQLException {
         KeyMapping keys = requireNonNull(keysByTable.get(parentTable));
         for (MovedReference reference : movedReferences) {
-            BoundTable child = schema.getTable(reference.childTable());
-            List<Integer> childKey = child.getTable().keyColumns();
-            if (reference.parentTable() == parentTable
-                    && reference.keepsEncoding()
-                    && reference.childColumns().stream().noneMatch(childKey::contains)) {
-                references.updateReferences(child, reference.childColumns(), keys::mapKey);
-            }
+            updateReference(schema, parentTable, reference, references, keys::mapKey);
+        }
+        // Neither value is proven, so the reference only loses one that is now the key of another parent.
+        for (MovedReference reference : unprovenReferences) {
+            updateReference(schema, parentTable, reference, references, key -> keys.isRenumberedKey(key) ? null : key);
+        }
+    }
+
+    private static void updateReference(
+            BoundSchema schema,
+            int parentTable,
+            MovedReference reference,
+            OutdatedReferences references,
+            OutdatedReferences.KeyMapper mapper)
+            throws SQLException {
+        BoundTable child = schema.getTable(reference.childTable());
+        if (reference.parentTable() == parentTable
+                && reference.keepsEncoding()
+                && reference.childColumns().stream().noneMatch(child.getTable().keyColumns()::contains)) {
+            references.updateReferences(child, reference.childColumns(), mapper);
         }
     }
 

@@ -41,14 +41,32 @@ class DroppedReferenceTest extends OfficeTestBase {
     }
 
     @Test
-    void retainedChildWithoutASiblingFollowsARenamedKey() throws SQLException {
+    void retainedChildWithoutASiblingGetsNoOtherParent() throws SQLException {
         renumberItems("item|2", "item|1", "item|9");
+
+        assertThat(office.queryRows("SELECT id, item_id FROM part")).containsExactly("1|null");
+        assertThat(office.queryRows("SELECT column_name, value FROM _slicerelay_local_value"))
+                .containsExactly("item_id~|1");
+    }
+
+    @Test
+    void retainedChildGetsNoOtherParentIfItsForeignKeyWasDroppedEarlier() throws SQLException {
+        String part = "part: id integer; item_id integer";
+        office.setSchema(TestSchemas.parseSchema("item: id integer; code integer", part + " > item.id"));
+        office.reconcileRows("item|1|2", "item|2|1", "part|1|1");
+        office.executeSql("CREATE TABLE note (part_id integer REFERENCES part)", "INSERT INTO note VALUES (1)");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; code integer", part));
+        office.reconcileRows("item|1|2", "item|2|1");
+        for (String reference : List.of("", " > item.code")) {
+            office.setSchema(TestSchemas.parseSchema("item: code#2 integer", part + reference));
+            office.reconcileRows("item|2", "item|1");
+        }
         List<String> references = office.queryRows("SELECT item_id FROM part");
 
         KnownIssue.expectFailure(
                 "A retained child without its foreign key can get another parent",
-                "Expecting actual: [\"1\"]",
-                () -> assertThat(references).containsExactly("2"));
+                "not to contain",
+                () -> assertThat(references).doesNotContain("1"));
     }
 
     /** Retains part 1, and delivers {@code rows} under the key {@code code}. The foreign key returns in a second delivery. */
