@@ -6,6 +6,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 /** The row changes between two states of the source, as capture passes them to a sink. */
 record ModelBatch(Environment environment, SourceState from, SourceState to) {
     private static final Set<Integer> PARTITIONS = Set.of(RowSink.UNPARTITIONED, 1, 2, 3);
+    private static final int MIN_COVERED_BULK_ROW_COUNT = 32;
 
     /** Every second table is partitioned, by a value that each write changes. */
     static int computePartition(Table table, byte[] image) {
@@ -53,6 +55,8 @@ record ModelBatch(Environment environment, SourceState from, SourceState to) {
             sink.replacePartitions(table, copiedPartitions);
         }
         Map<RowKey, byte[]> oldRows = convertRows(previous.get(), table);
+        boolean isBulk = environment.random.nextInt(4) == 0;
+        Map<Integer, List<byte[]>> bulkImages = new LinkedHashMap<>();
         for (byte[] image : to.listImages(table)) {
             RowKey key = RowKey.fromImage(to.definition.schema(), table, image);
             int partition = computePartition(next, image);
@@ -61,9 +65,17 @@ record ModelBatch(Environment environment, SourceState from, SourceState to) {
                 sink.deleteRow(table, partition, key.getKey());
             }
             if (!Arrays.equals(oldRows.remove(key), image) || isReinserted || copiedPartitions.contains(partition)) {
-                sink.upsertRow(table, partition, image);
+                if (isBulk) {
+                    bulkImages.computeIfAbsent(partition, _ -> new ArrayList<>()).add(image);
+                } else {
+                    sink.upsertRow(table, partition, image);
+                }
             }
         }
+        bulkImages.forEach((partition, images) -> {
+            environment.recordCoverageIf(images.size() >= MIN_COVERED_BULK_ROW_COUNT, CoveragePoint.BULK_WRITE);
+            sink.upsertDistinctRows(table, partition, images);
+        });
         oldRows.values().removeIf(image -> copiedPartitions.contains(computePartition(next, image)));
         oldRows.forEach((key, image) -> sink.deleteRow(table, computePartition(next, image), key.getKey()));
     }

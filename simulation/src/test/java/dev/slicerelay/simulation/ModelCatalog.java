@@ -41,18 +41,24 @@ final class ModelCatalog {
         pending = isPending ? target.definition : null;
     }
 
-    /** Creates a catalog with the rules and most foreign keys of {@code base}. */
+    /** Creates a catalog with random rules and most foreign keys of {@code base}. */
     static ModelCatalog fromBase(RandomGenerator random, Definition base) {
         SortedMap<Integer, ModelRules.KeyKind> foreignKeys = new TreeMap<>();
         IntStream.range(0, base.schema().foreignKeys().size())
                 .filter(_ -> random.nextInt(5) > 0)
                 .forEach(key -> foreignKeys.put(key, ModelRules.KeyKind.chooseKind(random)));
-        ModelRules rules = new ModelRules(base.rules(), foreignKeys);
+        ModelRules rules = new ModelRules(createRules(random, base.schema()), foreignKeys);
         return new ModelCatalog(
                 base.schema(),
                 base.schema().tables().stream().map(ModelTable::fromBase).toList(),
                 rules,
                 rules);
+    }
+
+    /** One in three lists of rules has intersections. */
+    private static List<Rule> createRules(RandomGenerator random, Schema base) {
+        Definition definition = new Definition(0, base, 0, true, RandomDefinitions.createRules(random, base));
+        return (random.nextInt(3) == 0 ? RandomDefinitions.addIntersections(random, definition) : definition).rules();
     }
 
     boolean hasSameActiveRules(ModelCatalog other) {
@@ -66,12 +72,12 @@ final class ModelCatalog {
     /** Replaces the rules or one predicate, adds a rule, or returns to the active rules in another order. */
     ModelCatalog changeRules(RandomGenerator random) {
         List<Rule> rules = switch (random.nextInt(7)) {
-            case 0, 1 -> RandomDefinitions.createRules(random, base);
+            case 0, 1 -> createRules(random, base);
             case 2, 3 -> RandomDefinitions.changeFilter(random, targetRules.rules());
             case 4, 5 ->
                 Stream.concat(
                                 targetRules.rules().stream(),
-                                RandomDefinitions.createRules(random, base).stream()
+                                createRules(random, base).stream()
                                         .limit(1))
                         .toList();
             default -> activeRules.rules().reversed();

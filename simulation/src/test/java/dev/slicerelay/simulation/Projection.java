@@ -107,10 +107,12 @@ final class Projection {
         }
         BitSet reached = new BitSet();
         for (Rule rule : rules.listEffectiveRules()) {
-            reached.or(ancestors.get(
-                    rule.selector() instanceof Rule.ParentOf(int key)
-                            ? base.foreignKeys().get(key).childTable()
-                            : rule.table()));
+            for (Rule.BasicSelector selector : rule.listSelectors()) {
+                reached.or(ancestors.get(
+                        selector instanceof Rule.ParentOf(int key)
+                                ? base.foreignKeys().get(key).childTable()
+                                : rule.table()));
+            }
         }
         return reached.stream()
                 .boxed()

@@ -18,17 +18,25 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The relays as one office reaches them: each at its own address, or all behind a load balancer that chooses at random. */
+/** The relays as one office reaches them: each at its own address, all behind one round-robin load balancer, or behind one for each
+ * scope that chooses at random. */
 final class SimulatedNetwork implements RelayProber {
     private final Environment environment;
     private final Map<Endpoint, List<? extends SimulatedNode>> relaysByAddress = new LinkedHashMap<>();
+
+    private final boolean isRotating;
+    private int connectionCount;
 
     record Route(Endpoint address, SimulatedNode relay) {}
 
     SimulatedNetwork(Environment environment, List<? extends SimulatedNode> relays) {
         this.environment = environment;
-        if (environment.random.nextBoolean()) {
-            // The nodes behind one address serve the same offices.
+        int layout = environment.random.nextInt(4);
+        // Some nodes behind this address reject the office, so only a rotation reaches the others in a bounded time.
+        isRotating = layout == 0;
+        if (isRotating) {
+            relaysByAddress.put(Endpoint.parse("balancer.invalid:7400"), relays);
+        } else if (layout == 1) {
             relays.stream()
                     .collect(Collectors.groupingBy(
                             node -> node instanceof SimulatedEdge edge ? List.of(edge.scope) : List.of(),
@@ -50,10 +58,15 @@ final class SimulatedNetwork implements RelayProber {
     Optional<Route> findRoute(List<Endpoint> candidates, @Nullable Endpoint sticky, Predicate<DeliveryHub> condition) {
         return Stream.concat(Stream.ofNullable(sticky), candidates.stream())
                 .map(address ->
-                        new Route(address, environment.chooseElement(requireNonNull(relaysByAddress.get(address)))))
+                        new Route(address, chooseNode(address)))
                 .filter(route -> route.relay().getInstance().process().isResponsive()
                         && condition.test(route.relay().getInstance().hub()))
                 .findFirst();
+    }
+
+    private SimulatedNode chooseNode(Endpoint address) {
+        List<? extends SimulatedNode> nodes = requireNonNull(relaysByAddress.get(address));
+        return isRotating ? nodes.get(connectionCount++ % nodes.size()) : environment.chooseElement(nodes);
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.slicerelay.office.Spool;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
+import dev.slicerelay.rules.Rule;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -253,6 +254,10 @@ final class SimulatedOffice implements OfficeSession.Listener {
     public void onApplied(AppliedDelivery delivery) {
         environment.recordCoverageIf(delivery.byteCount() > spoolMemoryBytes, CoveragePoint.SPILLED_SPOOL);
         if (delivery.rowCount() > 0) {
+            environment.recordCoverageIf(
+                    source.getState(delivery.position()).definition.rules().stream()
+                            .anyMatch(rule -> rule.selector() instanceof Rule.AllOf),
+                    CoveragePoint.INTERSECTION_DELIVERED);
             findStatus().ifPresent(status -> recordPhaseCoverage(status.phase(), delivery.position()));
         }
     }

@@ -6,6 +6,7 @@ import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.replica.Replica;
+import dev.slicerelay.replica.UnionEnabler;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -76,6 +77,10 @@ final class SinkInterceptor implements InvocationHandler {
             case "beginRebuild" -> {
                 environment.traceEvent(relay.name + " rebuilds");
                 relay.disk.markRebuilt();
+                if (environment.random.nextInt(3) == 0) {
+                    UnionEnabler.enableUnions(replica);
+                    environment.recordCoverage(CoveragePoint.STORE_WITH_UNIONS);
+                }
                 isRebuilding = true;
                 isCheckpointDue = true;
             }
