@@ -33,6 +33,11 @@ final class RelayAffinity {
         missCount++;
     }
 
+    /** Ends the search. The process may have stopped serving this office, as an edge does after a change of region. */
+    void recordRejection() {
+        workMillis = 0;
+    }
+
     void recordWelcome(Endpoint target, long welcomingRelayId) {
         if (welcomingRelayId != relayId) {
             workMillis = 0;

@@ -199,6 +199,9 @@ public final class RelaySelector {
                 if (keepsFailing || cause == DisconnectCause.REJECTED) {
                     avoidRelay(ended.relay());
                 }
+                if (cause == DisconnectCause.REJECTED) {
+                    affinity.recordRejection();
+                }
             }
         }
         stickyRelay = session.hasResumableWork() && ended.relay().equals(candidates.getFirst()) ? ended.relay() : null;

@@ -29,6 +29,12 @@ class RelayAffinityTest {
     }
 
     @Test
+    void acceptsAnyRelayAfterRejection() {
+        affinity.recordRejection();
+        assertThat(affinity.getRequiredRelayId(BALANCER)).isEqualTo(ANY_RELAY);
+    }
+
+    @Test
     void searchesNoLongerThanWorkOfAllConnectionsTook() {
         affinity.recordMiss(4_000);
         affinity.recordWelcome(BALANCER, RELAY_ID);
