@@ -35,6 +35,8 @@ public final class FaultWarnings {
     public static final String REPEATED_WRITES =
             " INFO WriteService - .*(lock timeout|deadlock detected|write_log_pkey)";
 
+    public static final String REVOKED_TOKEN = "rejected the session \\(UNAUTHORIZED\\)";
+
     public static final String DAMAGED_RELAY_DISK =
             "The checkpoint in \\S+ is unusable|Cannot read log segment|fails its checksum";
 

@@ -3,6 +3,7 @@ package dev.slicerelay.testkit.faults;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.testkit.Queries;
+import dev.slicerelay.testkit.localdata.StockSource;
 import dev.slicerelay.testkit.oracle.ResolvedRules;
 import dev.slicerelay.testkit.tills.TillTables;
 import java.sql.Connection;
@@ -18,15 +19,21 @@ final class AddedTables {
     @Option(names = "--edges", description = "Serve most offices through edges, and move them between two regions.")
     boolean hasEdges;
 
+    @Option(
+            names = "--local-data",
+            description = "Give every office local data and constraints that refuse rows. Adds pauses and revocations.")
+    boolean hasLocalData;
+
     /** Returns whether an office has this table although the record of commits does not cover it. */
     static boolean isUnrecordedTable(String tableName) {
         return tableName.startsWith(TillTables.TABLE_PREFIX)
+                || tableName.startsWith(StockSource.TABLE_PREFIX)
                 || tableName.equals(RegionCanaries.TABLE)
                 || tableName.startsWith("slicerelay_outbox");
     }
 
     void createTables(Connection connection, String rulesText, List<String> officeIds) throws SQLException {
-        if (!hasTills && !hasEdges) {
+        if (!hasTills && !hasEdges && !hasLocalData) {
             return;
         }
         Queries.execute(connection, "CREATE TABLE fault_test.office (number integer, id text)");
@@ -48,13 +55,16 @@ final class AddedTables {
         if (hasTills) {
             TillTables.createTables(connection, table[1]);
         }
+        if (hasLocalData) {
+            new StockSource(officeIds).createTables(connection, table[1]);
+        }
         if (hasEdges) {
             RegionCanaries.createTable(connection, table[1]);
             Queries.execute(
                     connection,
-                    "ALTER TABLE " + table[0] + " ADD " + EdgeNetwork.REGION_COLUMN + " integer DEFAULT 1; UPDATE "
-                            + table[0] + " t SET " + EdgeNetwork.REGION_COLUMN
-                            + " = 1 + o.number % 2 FROM fault_test.office o WHERE o.id = t." + table[2] + "::text");
+                    Queries.loadResource(AddedTables.class, "add-regions.sql")
+                            .replace(":offices", table[0])
+                            .replace(":key", table[2]));
         }
     }
 
@@ -62,8 +72,10 @@ final class AddedTables {
     String appendRules(String rulesText) {
         ObjectNode document = (ObjectNode) ResolvedRules.parseYaml(LoadTable.appendRule(rulesText));
         if (hasTills) {
-            ResolvedRules.parseYaml(TillTables.readRules())
-                    .forEachEntry((key, entries) -> entries.forEach(document.withArrayProperty(key)::add));
+            appendEntries(document, TillTables.readRules());
+        }
+        if (hasLocalData) {
+            appendEntries(document, StockSource.readRules());
         }
         if (hasEdges) {
             expandOffices(document).put("region_column", EdgeNetwork.REGION_COLUMN);
@@ -73,6 +85,11 @@ final class AddedTables {
                     .put("office_column", "office_id");
         }
         return document.toPrettyString();
+    }
+
+    private static void appendEntries(ObjectNode document, String rulesText) {
+        ResolvedRules.parseYaml(rulesText)
+                .forEachEntry((key, entries) -> entries.forEach(document.withArrayProperty(key)::add));
     }
 
     /** Returns the entry {@code offices} of {@code document}, which it first converts to the form of a mapping. */

@@ -146,7 +146,9 @@ final class EdgeNetwork {
             Set<String> expected = new TreeSet<>(officeIds);
             Integer region = regionsByEdge.get(edge);
             expected.removeIf(
-                    id -> region == null ? !id.equals(officeIds.getFirst()) : !rows.contains(region + "|" + id));
+                    id -> region == null
+                            ? !id.equals(officeIds.getFirst()) || rows.stream().noneMatch(row -> row.endsWith("|" + id))
+                            : !rows.contains(region + "|" + id));
             Set<String> found = canaries.findOffices(edge.getDataDirectory());
             while (!found.equals(expected) && Instant.now().isBefore(deadline)) {
                 Polling.sleep(Duration.ofSeconds(1));

@@ -8,7 +8,6 @@ import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.TcpProxy;
-import dev.slicerelay.testkit.history.OfficeObserver;
 import dev.slicerelay.testkit.tills.Till;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +22,11 @@ import java.util.random.RandomGenerator;
 /** The faults that can be injected on one machine. */
 final class FaultCatalog {
     private static final int MAX_FLIPPED_BITS = 8;
+
+    /** Runs {@code replaceFiles} while none of the test's programs has a connection to the database of {@code office}. */
+    interface DatabaseReplacer {
+        void replaceDatabase(OfficeProcess office, boolean isCopy, Runnable replaceFiles);
+    }
 
     private FaultCatalog() {}
 
@@ -45,29 +49,33 @@ final class FaultCatalog {
                 }));
     }
 
-    static InjectableFault createFileRollbackFault(OfficeProcess office, OfficeObserver observer, Tills tills) {
+    static InjectableFault createFileRollbackFault(OfficeProcess office, DatabaseReplacer replacer) {
         return createRestartFault(
                 "office file rollback",
                 office,
-                _ -> observer.restoreDatabase(
-                        () -> tills.replaceDatabase(office, false, () -> swapWithBackup(office.getDirectory()))));
+                _ -> replacer.replaceDatabase(office, false, () -> {
+                    // The backup's token may have been revoked since.
+                    String token = FileTrees.readText(office.getTokenFile());
+                    swapWithBackup(office.getDirectory());
+                    FileTrees.writeText(office.getTokenFile(), token);
+                }));
     }
 
     /** Replaces the SQLite file of {@code office} by a copy of that of {@code original}, which goes on running. */
     static InjectableFault createFileCopyFault(
-            OfficeProcess office, Till original, OfficeObserver observer, Tills tills) {
+            OfficeProcess office, Till original, DatabaseReplacer replacer) {
         Path file = Path.of(office.getDatabase().getTarget());
         Path copy = Path.of(office.getDirectory() + ".copy");
         return createRestartFault("office file copy", office, _ -> {
             original.backUpDatabase(copy);
-            observer.restoreDatabase(() -> tills.replaceDatabase(office, true, () -> {
+            replacer.replaceDatabase(office, true, () -> {
                 List.of("", "-wal", "-shm").forEach(suffix -> FileTrees.deleteTree(Path.of(file + suffix)));
                 try {
                     Files.move(copy, file);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
-            }));
+            });
         });
     }
 

@@ -75,7 +75,15 @@ final class LocalRole extends FaultTestRole {
     private final Deque<SourceFailover.Kind> pendingFailovers = new ArrayDeque<>();
 
     private record RunningNodes(
-            LocalCluster cluster, ObservedOffices offices, Tills tills, Optional<EdgeNetwork> edges) {
+            LocalCluster cluster, ObservedOffices offices, Tills tills, LocalApplications applications, Optional<EdgeNetwork> edges)
+            implements FaultCatalog.DatabaseReplacer {
+        @Override
+        public void replaceDatabase(OfficeProcess office, boolean isCopy, Runnable replaceFiles) {
+            offices.getObserver(office)
+                    .restoreDatabase(() ->
+                            tills.replaceDatabase(office, isCopy, () -> applications.replaceDatabase(office, replaceFiles)));
+        }
+
         /** The checks of each moment at which all faults have healed. */
         void checkRecovery(RunReport report) {
             offices.checkActivation();
@@ -97,9 +105,11 @@ final class LocalRole extends FaultTestRole {
                 LocalCluster cluster = directories.createCluster(
                         writerProxy.routeDatabase(SourceServers.getDatabase(servers.getNewest())));
                 ObservedOffices offices = new ObservedOffices(cluster, addedTables, report);
-                Tills tills = new Tills(cluster, report, new SplittableRandom(-workloadOptions.seed))) {
+                Tills tills = new Tills(cluster, report, new SplittableRandom(-workloadOptions.seed));
+                LocalApplications applications = new LocalApplications(cluster, report)) {
             addCrashFaults(servers, offices);
             Optional<EdgeNetwork> edges;
+            List<String> officeIds;
             try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, addedTables, cluster, report)) {
                 cluster.createAllTokens();
                 if (addedTables.hasTills) {
@@ -115,8 +125,14 @@ final class LocalRole extends FaultTestRole {
                         ? Optional.of(
                                 new EdgeNetwork(cluster, links, registry, workload, retention.formatEdgeArguments()))
                         : Optional.empty();
-                RunningNodes nodes = new RunningNodes(cluster, offices, tills, edges);
-                startOffices(nodes, links, workload.getOfficeIds());
+                RunningNodes nodes = new RunningNodes(cluster, offices, tills, applications, edges);
+                officeIds = workload.getOfficeIds();
+                startOffices(nodes, links, officeIds);
+                if (addedTables.hasLocalData) {
+                    applications.startApplications(officeIds, new SplittableRandom(workloadOptions.seed));
+                    workload.startStockWriter();
+                    addOperatorFaults(cluster, report);
+                }
                 if (addedTables.hasEdges) {
                     // Only now, because a token needs its office's row, which a scenario may delete.
                     workload.startWriters();
@@ -139,6 +155,7 @@ final class LocalRole extends FaultTestRole {
             }
             report.logEvent("writes and faults have ended");
             tills.checkWrites();
+            applications.checkExceptions(officeIds);
             offices.checkPromises(servers.openBranches());
             edges.ifPresent(network -> network.checkFinalDisks(report));
             checkNodes(cluster, allowedWarnings, report);
@@ -154,6 +171,22 @@ final class LocalRole extends FaultTestRole {
                 List.of(FaultCatalog.createCrashFault("office database", offices::getOfficeServer)),
                 WarningScope.forDatabaseConnection(WarningScope::isPostgresOffice),
                 WarningScope.forRelayConnection(WarningScope::isPostgresOffice));
+    }
+
+    /** The fourth office follows only relays. */
+    private void addOperatorFaults(LocalCluster cluster, RunReport report) {
+        OperatorFaults operator = new OperatorFaults(cluster, report);
+        List<OfficeProcess> offices = cluster.getOffices().stream()
+                .filter(office -> office.getName().equals(LocalCluster.formatOfficeName(office.getOfficeId())))
+                .toList();
+        registry.addFaults(offices.stream().map(operator::createPauseFault).toList());
+        offices.stream()
+                .skip(3)
+                .limit(1)
+                .forEach(office -> registry.addFaults(
+                        List.of(operator.createRevocationFault(office)),
+                        WarningScope.forRelayConnection(office::equals),
+                        new WarningScope(_ -> true, FaultWarnings.REVOKED_TOKEN)));
     }
 
     private void startRelays(LocalCluster cluster, PostgresServer server) {
@@ -196,8 +229,7 @@ final class LocalRole extends FaultTestRole {
             nodes.tills()
                     .findTill(first)
                     .ifPresent(original -> registry.addFaults(
-                            List.of(FaultCatalog.createFileCopyFault(
-                                    device, original, nodes.offices().getObserver(device), nodes.tills())),
+                            List.of(FaultCatalog.createFileCopyFault(device, original, nodes)),
                             WarningScope.forRelayConnection(device::equals)));
         }
         links.addParentFaults(registry);
@@ -215,8 +247,7 @@ final class LocalRole extends FaultTestRole {
         registry.addFaults(FaultCatalog.listLinkFaults("office link", office.getName(), proxies), lostRelay);
         if (office.getDatabase().isSqlite()) {
             registry.addFaults(
-                    List.of(FaultCatalog.createFileRollbackFault(
-                            office, nodes.offices().getObserver(office), nodes.tills())),
+                    List.of(FaultCatalog.createFileRollbackFault(office, nodes)),
                     lostRelay);
         }
     }
@@ -248,6 +279,7 @@ final class LocalRole extends FaultTestRole {
         SourceFailover.Kind kind = pendingFailovers.remove();
         List<InjectableFault> otherFaults = faults.stream()
                 .filter(fault -> !fault.targetName().equals(SOURCE_NAME))
+                .filter(fault -> !fault.kind().startsWith(OperatorFaults.KIND_PREFIX))
                 .toList();
         int otherFaultCount = otherFaults.isEmpty() ? 0 : concurrency - 1;
         report.logEvent(kind.label);
@@ -267,7 +299,7 @@ final class LocalRole extends FaultTestRole {
         if (kind == SourceFailover.Kind.SWITCHOVER) {
             runFailover.run();
         } else {
-            nodes.tills().runLossOfHistory(runFailover);
+            nodes.tills().runLossOfHistory(() -> nodes.applications().runLossOfHistory(runFailover));
         }
         endFailover.run();
     }

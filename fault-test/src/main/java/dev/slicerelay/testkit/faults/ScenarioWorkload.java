@@ -6,6 +6,7 @@ import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.faults.FaultScenario.ScenarioTransaction;
 import dev.slicerelay.testkit.history.CommitRecorder;
+import dev.slicerelay.testkit.localdata.StockSource;
 import dev.slicerelay.testkit.tills.TillTables;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +25,7 @@ final class ScenarioWorkload implements AutoCloseable {
     private static final int LOAD_WRITER_COUNT = 4;
     private static final int EXTRA_WRITER_RATE = 10;
     private static final int REASSIGNMENT_RATE = 4;
+    private static final int STOCK_RATE = 4;
     private static final double ROLLBACK_PROBABILITY = 0.03;
     /** The number of transactions per second, of each kind, that stay open while later ones commit. */
     private static final double LATE_COMMIT_RATE = 0.4;
@@ -87,6 +89,16 @@ final class ScenarioWorkload implements AutoCloseable {
         if (options.stepSeconds > 0) {
             tasks.startPeriodicTask(Duration.ofSeconds(options.stepSeconds), stepRunner::applyNextStep);
         }
+    }
+
+    /** Starts the writer of the stock tables. The offices must have their local constraints, which later versions would violate. */
+    void startStockWriter() {
+        StockSource stock = new StockSource(getOfficeIds());
+        TransactionWriter writer = new TransactionWriter(new SplittableRandom(options.seed), STOCK_RATE, 1);
+        tasks.startTask(() -> writer.repeatAction(source, tasks, connection -> {
+            stock.writeNextVersion(connection, true);
+            writer.endTransaction(connection, "stock", Connection::commit);
+        }));
     }
 
     /** Commits and records {@code sql}. After a lost connection, it may commit twice. */
