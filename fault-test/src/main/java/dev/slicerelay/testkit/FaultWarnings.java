@@ -35,7 +35,7 @@ public final class FaultWarnings {
     public static final String REPEATED_WRITES =
             " INFO WriteService - .*(lock timeout|deadlock detected|write_log_pkey)";
 
-    public static final String REVOKED_TOKEN = "rejected the session \\(UNAUTHORIZED\\)";
+    public static final String REVOKED_TOKEN = "stopped: the token is unknown, revoked or for another office";
 
     public static final String DAMAGED_RELAY_DISK =
             "The checkpoint in \\S+ is unusable|Cannot read log segment|fails its checksum";

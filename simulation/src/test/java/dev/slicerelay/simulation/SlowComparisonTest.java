@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.delivery.AuditResult;
 import dev.slicerelay.ledger.Ledger;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +30,7 @@ class SlowComparisonTest {
             if (relay.ledgerOptions.memoryBytes() == SimulatedRelay.MIN_MEMORY_BYTES) {
                 String officeId =
                         source.getHead().getEvaluator().listOfficeIds().getFirst();
-                SimulatedOffice office = new SimulatedOffice(environment, source, List.of(relay), officeId, directory);
+                SimulatedOffice office = new SimulatedOffice(environment, source, List.of(relay), officeId, Files.createDirectory(directory.resolve("offices" + seed)));
                 try {
                     compareSlowly(environment, source, relay, office);
                 } finally {

@@ -186,7 +186,7 @@ final class LocalRole extends FaultTestRole {
                 .forEach(office -> registry.addFaults(
                         List.of(operator.createRevocationFault(office)),
                         WarningScope.forRelayConnection(office::equals),
-                        new WarningScope(_ -> true, FaultWarnings.REVOKED_TOKEN)));
+                        new WarningScope(office::equals, FaultWarnings.REVOKED_TOKEN)));
     }
 
     private void startRelays(LocalCluster cluster, PostgresServer server) {

@@ -39,7 +39,7 @@ record StockSnapshot(Clock clock, Map<Key, Row> rows, Map<Key, String> exception
         Map<Key, String> states = new HashMap<>();
         Queries.forEachRow(
                 connection,
-                "SELECT label, state FROM _slicerelay_exception",
+                "SELECT label, lower(state) FROM _slicerelay_exception",
                 row -> states.put(parseLabel(row.getString(1)), row.getString(2)));
         return new StockSnapshot(clock, rows, states);
     }

@@ -73,7 +73,7 @@ public final class StockSource {
         Queries.execute(connection, sql.toString());
     }
 
-    private static String formatValues(Key key, Row row) {
+    static String formatValues(Key key, Row row) {
         return "(" + key.id() + ", " + Queries.quoteLiteral(row.parentId()) + ", " + row.amount() + ", "
                 + Queries.quoteLiteral(row.label()) + ")";
     }
