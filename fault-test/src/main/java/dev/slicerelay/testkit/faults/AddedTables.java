@@ -24,6 +24,9 @@ final class AddedTables {
             description = "Give every office local data and constraints that refuse rows. Adds pauses and revocations.")
     boolean hasLocalData;
 
+    @Option(names = "--statement-triggers", description = "Capture the table of every rule by statement triggers.")
+    boolean hasStatementTriggers;
+
     /** Returns whether an office has this table although the record of commits does not cover it. */
     static boolean isUnrecordedTable(String tableName) {
         return tableName.startsWith(TillTables.TABLE_PREFIX)
@@ -83,6 +86,12 @@ final class AddedTables {
                     .addObject()
                     .put("table", RegionCanaries.TABLE)
                     .put("office_column", "office_id");
+        }
+        if (hasStatementTriggers) {
+            document.path("rules")
+                    .forEach(rule -> document.withObjectProperty("tables")
+                            .withObjectProperty(rule.path("table").asText())
+                            .put("capture", "statement"));
         }
         return document.toPrettyString();
     }
