@@ -3,7 +3,8 @@ package dev.slicerelay.testkit;
 /** Regular expressions for the log warnings that each kind of fault explains. */
 public final class FaultWarnings {
     /** A relay is down, starting or rebuilding. */
-    public static final String RELAY_NOT_READY = "Cannot connect to relay|rejected the session \\(UNAVAILABLE\\)";
+    public static final String RELAY_NOT_READY = "Cannot connect to relay|rejected the session \\(UNAVAILABLE\\)"
+            + "|Cannot follow relay .* cannot reach a central relay to check it";
 
     public static final String LOST_RELAY = "Lost the connection to relay";
 

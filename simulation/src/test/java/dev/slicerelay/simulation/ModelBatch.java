@@ -66,7 +66,9 @@ record ModelBatch(Environment environment, SourceState from, SourceState to) {
             }
             if (!Arrays.equals(oldRows.remove(key), image) || isReinserted || copiedPartitions.contains(partition)) {
                 if (isBulk) {
-                    bulkImages.computeIfAbsent(partition, _ -> new ArrayList<>()).add(image);
+                    bulkImages
+                            .computeIfAbsent(partition, _ -> new ArrayList<>())
+                            .add(image);
                 } else {
                     sink.upsertRow(table, partition, image);
                 }

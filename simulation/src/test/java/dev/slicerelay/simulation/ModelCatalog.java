@@ -77,8 +77,7 @@ final class ModelCatalog {
             case 4, 5 ->
                 Stream.concat(
                                 targetRules.rules().stream(),
-                                createRules(random, base).stream()
-                                        .limit(1))
+                                createRules(random, base).stream().limit(1))
                         .toList();
             default -> activeRules.rules().reversed();
         };

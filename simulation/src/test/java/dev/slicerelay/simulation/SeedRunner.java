@@ -30,7 +30,8 @@ final class SeedRunner {
                 } catch (AssertionError | IOException e) {
                     failedSeeds.add(seed);
                     e.printStackTrace();
-                    System.out.println("FAILED " + seed + ": " + String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
+                    System.out.println("FAILED " + seed + ": "
+                            + String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
                 }
             }
         }

@@ -57,8 +57,7 @@ final class SimulatedNetwork implements RelayProber {
     /** Returns the first responsive relay that {@code condition} accepts. {@code sticky} precedes {@code candidates}. */
     Optional<Route> findRoute(List<Endpoint> candidates, @Nullable Endpoint sticky, Predicate<DeliveryHub> condition) {
         return Stream.concat(Stream.ofNullable(sticky), candidates.stream())
-                .map(address ->
-                        new Route(address, chooseNode(address)))
+                .map(address -> new Route(address, chooseNode(address)))
                 .filter(route -> route.relay().getInstance().process().isResponsive()
                         && condition.test(route.relay().getInstance().hub()))
                 .findFirst();

@@ -43,8 +43,17 @@ final class Simulation implements AutoCloseable {
         this.directory = directory;
         // A few sources have more than 64 offices, or slices that are large enough to be compared in buckets.
         int sizeClass = environment.random.nextInt(20);
-        int maxOffices = sizeClass == 0 ? 110 : environment.random.nextInt(2, 7);
-        source = new ModelSource(environment, maxOffices, sizeClass < 2 ? 200 : environment.random.nextInt(4, 40));
+        int maxOffices = switch (sizeClass) {
+            case 0 -> 110;
+            case 1 -> 2;
+            default -> environment.random.nextInt(2, 7);
+        };
+        int maxRows = switch (sizeClass) {
+            case 0 -> 200;
+            case 1 -> 300;
+            default -> environment.random.nextInt(4, 40);
+        };
+        source = new ModelSource(environment, maxOffices, maxRows);
         for (int index = environment.random.nextInt(3); index >= 0; index--) {
             relays.add(new SimulatedRelay(environment, source, "relay" + index, directory.resolve("relay" + index)));
         }

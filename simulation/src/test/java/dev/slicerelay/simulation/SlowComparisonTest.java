@@ -30,7 +30,12 @@ class SlowComparisonTest {
             if (relay.ledgerOptions.memoryBytes() == SimulatedRelay.MIN_MEMORY_BYTES) {
                 String officeId =
                         source.getHead().getEvaluator().listOfficeIds().getFirst();
-                SimulatedOffice office = new SimulatedOffice(environment, source, List.of(relay), officeId, Files.createDirectory(directory.resolve("offices" + seed)));
+                SimulatedOffice office = new SimulatedOffice(
+                        environment,
+                        source,
+                        List.of(relay),
+                        officeId,
+                        Files.createDirectory(directory.resolve("offices" + seed)));
                 try {
                     compareSlowly(environment, source, relay, office);
                 } finally {

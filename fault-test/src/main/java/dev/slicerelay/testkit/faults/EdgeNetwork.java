@@ -145,10 +145,9 @@ final class EdgeNetwork {
         for (EdgeProcess edge : cluster.getEdges()) {
             Set<String> expected = new TreeSet<>(officeIds);
             Integer region = regionsByEdge.get(edge);
-            expected.removeIf(
-                    id -> region == null
-                            ? !id.equals(officeIds.getFirst()) || rows.stream().noneMatch(row -> row.endsWith("|" + id))
-                            : !rows.contains(region + "|" + id));
+            expected.removeIf(id -> region == null
+                    ? !id.equals(officeIds.getFirst()) || rows.stream().noneMatch(row -> row.endsWith("|" + id))
+                    : !rows.contains(region + "|" + id));
             Set<String> found = canaries.findOffices(edge.getDataDirectory());
             while (!found.equals(expected) && Instant.now().isBefore(deadline)) {
                 Polling.sleep(Duration.ofSeconds(1));

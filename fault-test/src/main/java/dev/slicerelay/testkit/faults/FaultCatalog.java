@@ -62,8 +62,7 @@ final class FaultCatalog {
     }
 
     /** Replaces the SQLite file of {@code office} by a copy of that of {@code original}, which goes on running. */
-    static InjectableFault createFileCopyFault(
-            OfficeProcess office, Till original, DatabaseReplacer replacer) {
+    static InjectableFault createFileCopyFault(OfficeProcess office, Till original, DatabaseReplacer replacer) {
         Path file = Path.of(office.getDatabase().getTarget());
         Path copy = Path.of(office.getDirectory() + ".copy");
         return createRestartFault("office file copy", office, _ -> {

@@ -68,7 +68,11 @@ final class LocalApplications implements AutoCloseable {
             if (!violations.isEmpty() && report.getCount(VIOLATION_COUNTER) <= MAX_DESCRIBED_VIOLATIONS) {
                 report.addFailure(office.getName() + " has " + violations.size() + " violations at stock version "
                         + checked.version() + ":\n    "
-                        + String.join("\n    ", violations.stream().limit(MAX_DESCRIBED_VIOLATIONS).toList()));
+                        + String.join(
+                                "\n    ",
+                                violations.stream()
+                                        .limit(MAX_DESCRIBED_VIOLATIONS)
+                                        .toList()));
             }
         });
         return result;

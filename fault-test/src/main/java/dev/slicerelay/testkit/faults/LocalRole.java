@@ -75,13 +75,17 @@ final class LocalRole extends FaultTestRole {
     private final Deque<SourceFailover.Kind> pendingFailovers = new ArrayDeque<>();
 
     private record RunningNodes(
-            LocalCluster cluster, ObservedOffices offices, Tills tills, LocalApplications applications, Optional<EdgeNetwork> edges)
+            LocalCluster cluster,
+            ObservedOffices offices,
+            Tills tills,
+            LocalApplications applications,
+            Optional<EdgeNetwork> edges)
             implements FaultCatalog.DatabaseReplacer {
         @Override
         public void replaceDatabase(OfficeProcess office, boolean isCopy, Runnable replaceFiles) {
             offices.getObserver(office)
-                    .restoreDatabase(() ->
-                            tills.replaceDatabase(office, isCopy, () -> applications.replaceDatabase(office, replaceFiles)));
+                    .restoreDatabase(() -> tills.replaceDatabase(
+                            office, isCopy, () -> applications.replaceDatabase(office, replaceFiles)));
         }
 
         /** The checks of each moment at which all faults have healed. */
@@ -246,9 +250,7 @@ final class LocalRole extends FaultTestRole {
                 WarningScope.forDatabaseConnection(office::equals));
         registry.addFaults(FaultCatalog.listLinkFaults("office link", office.getName(), proxies), lostRelay);
         if (office.getDatabase().isSqlite()) {
-            registry.addFaults(
-                    List.of(FaultCatalog.createFileRollbackFault(office, nodes)),
-                    lostRelay);
+            registry.addFaults(List.of(FaultCatalog.createFileRollbackFault(office, nodes)), lostRelay);
         }
     }
 

@@ -52,7 +52,8 @@ record OperatorFaults(LocalCluster cluster, RunReport report) {
                     retryCommand("token", "revoke", "--office", office.getOfficeId());
                     int exitStatus = office.awaitExit();
                     if (exitStatus != 1) {
-                        report.addFailure(office.getName() + " has the exit status " + exitStatus + " after a revocation");
+                        report.addFailure(
+                                office.getName() + " has the exit status " + exitStatus + " after a revocation");
                     }
                 },
                 () -> {

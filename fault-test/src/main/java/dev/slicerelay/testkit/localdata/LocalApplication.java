@@ -114,8 +114,8 @@ public final class LocalApplication {
     }
 
     private static void deleteNotes(Connection connection, int keptCount) throws SQLException {
-        List<String> ids =
-                Queries.queryStrings(connection, "SELECT item_id FROM fault_test_stock_expected_note ORDER BY random()");
+        List<String> ids = Queries.queryStrings(
+                connection, "SELECT item_id FROM fault_test_stock_expected_note ORDER BY random()");
         for (String id : ids.subList(Math.min(keptCount, ids.size()), ids.size())) {
             executeAll(
                     connection,
@@ -147,22 +147,27 @@ public final class LocalApplication {
     public synchronized Optional<CheckResult> checkSnapshot() {
         try (Connection connection = openSnapshot()) {
             StockSnapshot snapshot = StockSnapshot.read(connection);
-            List<String> violations = new ArrayList<>(snapshot.findViolations(model.computeSlice(snapshot.clock(), officeId)));
+            List<String> violations =
+                    new ArrayList<>(snapshot.findViolations(model.computeSlice(snapshot.clock(), officeId)));
             if (previous != null) {
                 violations.addAll(snapshot.findOlderItems(previous));
             }
             previous = snapshot;
             for (Map.Entry<String, String> check : QUERIES_BY_VIOLATION.entrySet()) {
-                Queries.queryStrings(connection, check.getValue()).forEach(row -> violations.add(check.getKey() + ": " + row));
+                Queries.queryStrings(connection, check.getValue())
+                        .forEach(row -> violations.add(check.getKey() + ": " + row));
             }
-            long storedCount = Long.parseLong(
-                    Queries.queryStrings(connection, "SELECT commit_count FROM fault_test_stock_counter").getFirst());
+            long storedCount =
+                    Long.parseLong(Queries.queryStrings(connection, "SELECT commit_count FROM fault_test_stock_counter")
+                            .getFirst());
             if (storedCount < commitCount) {
                 violations.add("only " + storedCount + " of " + commitCount + " local commits are left");
             }
             commitCount = storedCount;
             return Optional.of(new CheckResult(
-                    snapshot.clock().version(), List.copyOf(snapshot.exceptionStates().values()), violations));
+                    snapshot.clock().version(),
+                    List.copyOf(snapshot.exceptionStates().values()),
+                    violations));
         } catch (SQLException e) {
             requireTransient(e);
             return Optional.empty();
@@ -173,7 +178,8 @@ public final class LocalApplication {
     public synchronized boolean matchesReport(List<JsonNode> entries) {
         Map<Key, String> states = new HashMap<>();
         entries.forEach(entry -> states.put(
-                StockSnapshot.parseLabel(entry.path("table").asText() + " " + entry.path("key").asText()),
+                StockSnapshot.parseLabel(
+                        entry.path("table").asText() + " " + entry.path("key").asText()),
                 entry.path("state").asText()));
         return previous != null && states.equals(previous.exceptionStates());
     }

@@ -70,7 +70,8 @@ record StockSnapshot(Clock clock, Map<Key, Row> rows, Map<Key, String> exception
             String state = exceptionStates.get(key);
             boolean isEqual = Optional.ofNullable(expected).equals(Optional.ofNullable(actual));
             if (state == null ? !isEqual : isEqual || !hasCause(key, state, expected, referencedKeys)) {
-                violations.add(key + " has the state " + state + " and is " + actual + ", whereas the slice has " + expected);
+                violations.add(
+                        key + " has the state " + state + " and is " + actual + ", whereas the slice has " + expected);
             }
         }
         return violations;

@@ -60,7 +60,8 @@ public final class StockSource {
                     .map(row -> formatValues(row.getKey(), row.getValue()))
                     .collect(Collectors.joining(", "));
             if (!values.isEmpty()) {
-                sql.append("; INSERT INTO " + table.getSqlName() + " VALUES " + values + " ON CONFLICT (id) DO UPDATE SET ("
+                sql.append("; INSERT INTO " + table.getSqlName() + " VALUES " + values
+                        + " ON CONFLICT (id) DO UPDATE SET ("
                         + table.parentColumn + ", amount, label) = (excluded." + table.parentColumn
                         + ", excluded.amount, excluded.label)");
             }
