@@ -11,6 +11,7 @@ import dev.slicerelay.protocol.RowStub;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns row groups into chunks. Thread-safe. */
@@ -41,6 +42,11 @@ final class ChunkEncoder {
     Chunk encodeGroup(RowGroup group, int firstRow, boolean omitsValues) {
         return group.gatherChunk(ledger.getSchema(), ledger.getImages(), firstRow, chunkBytes)
                 .orElseGet(() -> encodeEntries(group, readEntries(group, firstRow), omitsValues));
+    }
+
+    /** See {@link RowGroup#gatherRows}. */
+    Optional<Chunk> gatherRows(RowGroup group, int[] rowIndexes) {
+        return group.gatherRows(ledger.getSchema(), ledger.getImages(), rowIndexes, chunkBytes);
     }
 
     List<RowGroup.Entry> readEntries(RowGroup group, int firstRow) {

@@ -1,16 +1,20 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.OmittedRows;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RowGroup;
-import dev.slicerelay.model.RowReader;
-import dev.slicerelay.model.RowWriter;
-import dev.slicerelay.model.Table;
+import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -21,12 +25,14 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class ResumeFilter {
     private final Ledger ledger;
+    private final ChunkEncoder encoder;
     private final String officeId;
     private final List<Omission> omissions = new ArrayList<>();
 
     private record Omission(Plan plan, int chunkIndex, OmittedRows rows) {}
 
-    ResumeFilter(Ledger ledger, String officeId) {
+    ResumeFilter(Ledger ledger, ChunkEncoder encoder, String officeId) {
+        this.encoder = encoder;
         this.ledger = ledger;
         this.officeId = officeId;
     }
@@ -51,42 +57,77 @@ final class ResumeFilter {
                 .sum();
     }
 
-    /** Returns which of {@code entries}, the rows of {@code group} from {@code firstRow} on, to send in chunk {@code chunkIndex}. The office has those that are not needed. */
-    List<RowGroup.Entry> filterEntries(
-            Plan plan,
-            RowGroup group,
-            int firstRow,
-            List<RowGroup.Entry> entries,
-            Predicate<RowGroup.Entry> isNeeded,
-            int chunkIndex) {
-        if (group.operation() == Operation.DELETE) {
-            return entries;
-        }
-        Table table = ledger.getSchema().getTable(group.table());
-        RowReader reader = new RowReader(table.columns());
-        List<RowGroup.Reference> references = group.readReferences(firstRow);
-        List<RowGroup.Entry> kept = new ArrayList<>();
+    /** A chunk, and the number of the group's rows that it sends or omits. */
+    record FilteredChunk(Chunk chunk, int rowCount) {}
+
+    /**
+     * Encodes chunk {@code chunkIndex} from the inserts or updates of {@code group}, from {@code firstRow} on.
+     *
+     * @param rowFilter rejects the rows that the office has
+     */
+    FilteredChunk encodeChunk(
+            Plan plan, RowGroup group, int firstRow, Optional<Predicate<RowGroup.Entry>> rowFilter, int chunkIndex) {
+        int[] rowIds = group.readRowIds(ledger.getImages(), firstRow);
+        BitSet omitted =
+                findOutdatedRows(group.table(), rowIds, plan.getTarget().horizon());
+        int[] currentRows = IntStream.range(0, rowIds.length)
+                .filter(index -> !omitted.get(index))
+                .map(index -> firstRow + index)
+                .toArray();
+        Optional<Chunk> gathered = rowFilter.isEmpty() && currentRows.length > 0
+                ? encoder.gatherRows(group, currentRows)
+                : Optional.empty();
+        FilteredChunk result = gathered.map(chunk -> new FilteredChunk(
+                        chunk,
+                        chunk.rowCount() == currentRows.length
+                                ? rowIds.length
+                                : currentRows[chunk.rowCount()] - firstRow))
+                .orElseGet(() -> encodeEntries(group, firstRow, rowFilter.orElse(_ -> true), omitted));
         RoaringBitmap omittedRows = new RoaringBitmap();
-        for (int index = 0; index < entries.size(); index++) {
-            if (!isNeeded.test(entries.get(index))) {
-                continue;
-            }
-            byte[] key =
-                    RowWriter.encodeKey(table, reader.wrap(entries.get(index).image()));
-            if (ledger.isRowCurrent(
-                    officeId, group.table(), key, plan.getTarget().horizon())) {
-                kept.add(entries.get(index));
-            } else {
-                omittedRows.add(
-                        ledger.getImages().getRowId(references.get(index).address()));
-            }
-        }
+        omitted.get(0, result.rowCount()).stream().forEach(index -> omittedRows.add(rowIds[index]));
         if (!omittedRows.isEmpty()) {
             omittedRows.runOptimize();
             omittedRows.trim();
             omissions.add(
                     new Omission(plan, chunkIndex, new OmittedRows(group.table(), group.operation(), omittedRows)));
         }
-        return kept;
+        return result;
+    }
+
+    /** Clears the rows that are not needed in {@code omitted}, because the office has them. */
+    private FilteredChunk encodeEntries(
+            RowGroup group, int firstRow, Predicate<RowGroup.Entry> isNeeded, BitSet omitted) {
+        List<RowGroup.Entry> entries = encoder.readEntries(group, firstRow);
+        List<RowGroup.Entry> kept = new ArrayList<>();
+        for (int index = 0; index < entries.size(); index++) {
+            if (!isNeeded.test(entries.get(index))) {
+                omitted.clear(index);
+            } else if (!omitted.get(index)) {
+                kept.add(entries.get(index));
+            }
+        }
+        return new FilteredChunk(encoder.encodeEntries(group, kept, false), entries.size());
+    }
+
+    /** Returns the indexes of the {@code rowIds} that are outside the slice at the head, or have changed after {@code horizon}. A reused id has. */
+    private BitSet findOutdatedRows(int table, int[] rowIds, long horizon) {
+        BitSet outdated = new BitSet();
+        RowImages images = ledger.getImages();
+        try (SliceView view = ledger.openView(officeId)) {
+            if (view.getSlot() == Slices.NOT_FOUND) {
+                outdated.set(0, rowIds.length);
+                return outdated;
+            }
+            long[] addresses = view.findAddresses(table, rowIds);
+            for (int index = 0; index < addresses.length; index++) {
+                long address = addresses[index];
+                if (address == RowImages.ABSENT
+                        || (images.mayHaveChangedAfter(address, horizon)
+                                && images.getChangedHorizon(address) > horizon)) {
+                    outdated.set(index);
+                }
+            }
+        }
+        return outdated;
     }
 }

@@ -78,7 +78,7 @@ final class Transfer implements AutoCloseable {
         this.from = from;
         this.id = id;
         this.phase = phase;
-        filter = new ResumeFilter(ledger, officeId);
+        filter = new ResumeFilter(ledger, encoder, officeId);
         plans.add(plan);
         groups = new GroupSequence(ledger.getSchema(), encoder, plan);
     }
@@ -405,16 +405,15 @@ final class Transfer implements AutoCloseable {
         int rowCount;
         Optional<Predicate<RowGroup.Entry>> rowFilter =
                 plans.size() == 1 ? groups.findRowFilter(cursor.group(), group) : Optional.empty();
-        if (isStale() || rowFilter.isPresent()) {
+        if (isStale() && group.operation() != Operation.DELETE) {
+            ResumeFilter.FilteredChunk filtered =
+                    filter.encodeChunk(plans.getLast(), group, cursor.row(), rowFilter, cursors.size() - 1);
+            chunk = filtered.chunk();
+            rowCount = filtered.rowCount();
+        } else if (rowFilter.isPresent()) {
             List<RowGroup.Entry> entries = encoder.readEntries(group, cursor.row());
-            Predicate<RowGroup.Entry> isNeeded = rowFilter.orElse(_ -> true);
             chunk = encoder.encodeEntries(
-                    group,
-                    isStale()
-                            ? filter.filterEntries(
-                                    plans.getLast(), group, cursor.row(), entries, isNeeded, cursors.size() - 1)
-                            : entries.stream().filter(isNeeded).toList(),
-                    false);
+                    group, entries.stream().filter(rowFilter.get()).toList(), false);
             rowCount = entries.size();
         } else {
             chunk = encoder.encodeGroup(group, cursor.row(), omitsValues);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.log.OfficeHistory;
+import dev.slicerelay.ledger.window.Batch;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.ImagePrefetcher;
 import dev.slicerelay.ledger.window.SliceView;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -34,16 +36,31 @@ final class CatchUp {
     private final SliceView view;
     private final OfficeHistory history;
     private final DifferenceSink sink;
+    private final @Nullable SliceView startView;
     private final Map<Integer, Upserts> upsertsByTable = new TreeMap<>();
 
     /** The disjoint sets of the rows to send if they are in the view. */
     private record Upserts(RoaringBitmap inserts, RoaringBitmap updates) {}
 
-    /** {@code history} ends at the horizon of {@code view}. */
-    CatchUp(SliceView view, OfficeHistory history, DifferenceSink sink) {
+    /** {@code history} ends at the horizon of {@code view}. {@code startView}, at the old horizon and with the same schema, replaces the scan. */
+    CatchUp(SliceView view, @Nullable SliceView startView, OfficeHistory history, DifferenceSink sink) {
+        this.startView = startView != null && hasSameOffice(startView) ? startView : null;
         this.view = view;
         this.history = history;
         this.sink = sink;
+    }
+
+    /** The batches do not list the rows of an office that is created or deleted. */
+    private static boolean hasSameOffice(SliceView start) {
+        if (start.getSlot() == Slices.NOT_FOUND) {
+            return false;
+        }
+        for (Batch batch = start.getPin().getBatch().getNext(); batch != null; batch = batch.getNext()) {
+            if (batch.togglesOffice(start.getSlot())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**
@@ -95,11 +112,16 @@ final class CatchUp {
                 (images.getCreatedHorizon(address) > fromHorizon ? upserts.inserts() : upserts.updates()).add(row);
             }
         });
-        view.scanRows(table, fromHorizon, (row, address) -> {
+        Slices.RowConsumer consumer = (row, address) -> {
             if (images.mayHaveChangedAfter(address, fromHorizon)) {
                 prefetcher.accept(row, address);
             }
-        });
+        };
+        if (startView == null) {
+            view.scanRows(table, fromHorizon, consumer);
+        } else {
+            scanRowsInView(table, startView.findLaterChangedRows(table), consumer);
+        }
         prefetcher.flushRows();
         return upserts;
     }

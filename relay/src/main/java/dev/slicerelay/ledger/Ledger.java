@@ -467,10 +467,13 @@ public final class Ledger {
 
     /** As {@link #planCatchUp}, for an office that has received the plan for {@code from} without {@code omittedRows}. */
     public @Nullable Plan planContinuation(String officeId, Position from, List<OmittedRows> omittedRows) {
-        return planDifference(
-                officeId,
-                from,
-                (view, builder) -> writeCatchUp(view, from.horizon(), new BitSet(), omittedRows, builder));
+        return planDifference(officeId, from, (view, builder) -> {
+            awaitLog();
+            try (SliceView start = findView(from.horizon(), view.getSlot())) {
+                return new CatchUp(view, start, createHistory(view, from.horizon()), builder)
+                        .writeDifference(new BitSet(), omittedRows);
+            }
+        });
     }
 
     private @Nullable Plan planDifference(String officeId, Position from, BiPredicate<SliceView, PlanBuilder> writer) {
@@ -494,7 +497,8 @@ public final class Ledger {
             List<OmittedRows> omittedRows,
             DifferenceSink sink) {
         awaitLog();
-        return new CatchUp(view, createHistory(view, fromHorizon), sink).writeDifference(skippedTables, omittedRows);
+        return new CatchUp(view, null, createHistory(view, fromHorizon), sink)
+                .writeDifference(skippedTables, omittedRows);
     }
 
     private OfficeHistory createHistory(SliceView view, long fromHorizon) {

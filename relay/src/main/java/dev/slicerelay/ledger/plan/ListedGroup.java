@@ -70,6 +70,19 @@ record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, 
     }
 
     @Override
+    public Optional<Chunk> gatherRows(Schema schema, RowImages images, int[] rowIndexes, int maxBytes) {
+        if (!hasOnlyAddresses()) {
+            return Optional.empty();
+        }
+        long[] all = readAddresses(0, rowCount);
+        long[] addresses = Arrays.stream(rowIndexes)
+                .limit(ChunkCodec.MAX_ROW_COUNT)
+                .mapToLong(row -> all[row])
+                .toArray();
+        return StoredChunkEncoder.encodeChunk(schema, table, operation, images, addresses, maxBytes);
+    }
+
+    @Override
     public Optional<Chunk> gatherChunk(Schema schema, RowImages images, int firstRow, int maxBytes) {
         if (!hasOnlyAddresses()) {
             return Optional.empty();

@@ -43,6 +43,18 @@ public sealed interface RowGroup permits ListedGroup, LiveGroup, SelectedGroup {
     /** Returns the rows from {@code firstRow} on. */
     List<Reference> readReferences(int firstRow);
 
+    /** Returns the ids of the rows from {@code firstRow} on. The group must not name them by key. */
+    default int[] readRowIds(RowImages images, int firstRow) {
+        return readReferences(firstRow).stream()
+                .mapToInt(row -> images.getRowId(row.address()))
+                .toArray();
+    }
+
+    /** As {@link #gatherChunk}, for the rows with the ascending {@code rowIndexes}, of which there is at least one. */
+    default Optional<Chunk> gatherRows(Schema schema, RowImages images, int[] rowIndexes, int maxBytes) {
+        return Optional.empty();
+    }
+
     /** Returns the stored size of the versions of the row at {@code rowIndex}, or 0 if the group has no large rows. */
     int getStoredBytes(RowImages images, int rowIndex);
 

@@ -7,6 +7,7 @@ import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +68,24 @@ record SelectedGroup(SharedRows rows, Operation operation, int firstRank, BitSet
             references.add(new Reference(null, entries.getAddress(list[row]), oldAddress));
         }
         return references;
+    }
+
+    @Override
+    public int[] readRowIds(RowImages images, int firstRow) {
+        int[] list = listRanks();
+        return Arrays.stream(list, firstRow, list.length)
+                .map(rows.getEntries()::getRowId)
+                .toArray();
+    }
+
+    @Override
+    public Optional<Chunk> gatherRows(Schema schema, RowImages images, int[] rowIndexes, int maxBytes) {
+        int[] list = listRanks();
+        BitSet subset = new BitSet(ranks.length());
+        for (int row : rowIndexes) {
+            subset.set(list[row] - firstRank);
+        }
+        return new SelectedGroup(rows, operation, firstRank, subset).gatherChunk(schema, images, 0, maxBytes);
     }
 
     @Override

@@ -32,7 +32,7 @@ public final class SharedRowStore {
     /** Sharing reads each row twice, so it pays only with more recipients. */
     private static final long READS_PER_ROW = 2;
 
-    private static final long BYTES_PER_ENTRY = 2 * Long.BYTES + Integer.BYTES;
+    private static final long BYTES_PER_ENTRY = 2 * Long.BYTES + 2 * Integer.BYTES;
 
     /** The offices of one batch plan at different times, and the first may have finished before the next starts. */
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();

@@ -30,6 +30,7 @@ final class SortedEntries {
     /** By offset, the version that an update replaces. */
     private final long[] oldAddresses;
 
+    private final int[] rowIds;
     private final int[] offsetsByRank;
     private final int[] unrankedOffsets;
 
@@ -37,6 +38,7 @@ final class SortedEntries {
     SortedEntries(ChangeSet changes, int fromEntry, int toEntry, Table table, RowImages images) {
         addresses = new long[toEntry - fromEntry];
         oldAddresses = new long[addresses.length];
+        rowIds = new int[addresses.length];
         SortKeys keys = new SortKeys(table, images);
         ParallelTasks.runTasks(Math.ceilDiv(addresses.length, ENTRIES_PER_TASK), task -> {
             SortKeyEncoder encoder = new SortKeyEncoder(table);
@@ -54,6 +56,7 @@ final class SortedEntries {
 
     private void copyAddresses(ChangeSet changes, int fromEntry, int start, int end) {
         for (int offset = start; offset < end; offset++) {
+            rowIds[offset] = (int) changes.getPackedRow(fromEntry + offset);
             long oldAddress = changes.getOldAddress(fromEntry + offset);
             long newAddress = changes.getNewAddress(fromEntry + offset);
             addresses[offset] = newAddress == ABSENT ? oldAddress : newAddress;
@@ -67,6 +70,10 @@ final class SortedEntries {
 
     long getAddress(int rank) {
         return addresses[offsetsByRank[rank]];
+    }
+
+    int getRowId(int rank) {
+        return rowIds[offsetsByRank[rank]];
     }
 
     /** Returns {@link RowImages#ABSENT} unless the batch has updated the row. */
