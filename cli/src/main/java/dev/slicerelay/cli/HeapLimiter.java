@@ -24,8 +24,8 @@ final class HeapLimiter implements AutoCloseable {
     /** After a large delivery, the machine's other offices normally finish their part of the move within this time. */
     private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A period with more young collections belongs to a large delivery. */
-    private static final int MAX_IDLE_COLLECTION_COUNT = 5;
+    /** A period with more young collections belongs to a large delivery. Live deliveries at a peak cause up to eight. */
+    private static final int MAX_IDLE_COLLECTION_COUNT = 12;
 
     // Only the thread uses these.
     private long timeoutMillis = MIN_TIMEOUT_MILLIS;
