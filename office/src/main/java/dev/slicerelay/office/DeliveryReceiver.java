@@ -214,7 +214,7 @@ final class DeliveryReceiver {
         } else {
             // While other merges fill the cores, an early start gains nothing.
             executor.execute(() -> {
-                if (!queue.tryRunInTurn(transaction)) {
+                if (!queue.tryRunInMergeTurn(transaction)) {
                     apply.skipTransaction();
                 }
             });

@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class MachineQueue {
     private static final int WAIT_PER_POLL_INTERVAL = 16;
 
     private static final long CONTENTION_MILLIS = 3_000;
+    private static final long EXTENSION_INTERVAL_MILLIS = 750;
     private static final int CHECKPOINT_TURN_COUNT = 4;
     private static final int LARGE_CHECKPOINT_TURN_COUNT = 2;
 
@@ -83,9 +86,41 @@ public final class MachineQueue {
                 Duration.ofSeconds(10));
     }
 
-    /** Returns whether large deliveries have recently occupied most of the machine's cores. */
+    /** Returns whether large deliveries have recently occupied most of the machine's cores, or a page merge has been running since then. */
     public boolean isContended() {
-        return wasContendedWithin(CONTENTION_MILLIS);
+        return wasContendedWithin(CONTENTION_MILLIS)
+                || getExtensions().wasContendedWithin(2 * EXTENSION_INTERVAL_MILLIS);
+    }
+
+    /** Returns the queue whose file's modification time tells when a page merge has last extended a contention. */
+    private MachineQueue getExtensions() {
+        return new MachineQueue(Path.of(file + ".extended"), 0, timeout);
+    }
+
+    /** The postponed checkpoints and audits of a machine would otherwise all start while its slowest merges still run. */
+    private void runExtendingContention(Runnable merge) {
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        extendContention(isRunning);
+        try {
+            merge.run();
+        } finally {
+            isRunning.set(false);
+        }
+    }
+
+    private void extendContention(AtomicBoolean isRunning) {
+        if (!isRunning.get()) {
+            return;
+        }
+        if (isContended()) {
+            try (FileChannel channel = getExtensions().openFile()) {
+                channel.write(ByteBuffer.allocate(1), 0);
+            } catch (IOException e) {
+                LOG.debug("Cannot extend the contention of {}", file, e);
+            }
+        }
+        CompletableFuture.delayedExecutor(EXTENSION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> extendContention(isRunning));
     }
 
     public boolean wasContendedWithin(long maxAgeMillis) {
@@ -109,11 +144,11 @@ public final class MachineQueue {
      * cores end sooner than a last few that leave some idle.
      */
     public void runInMergeTurn(BooleanSupplier isCancelled, Runnable action) {
-        runInTurn(2 * turnCount, isCancelled, action);
+        runInTurn(2 * turnCount, isCancelled, () -> runExtendingContention(action));
     }
 
-    /** Runs {@code action} only if a turn is free at once, and returns whether it did. It leaves the second half of the merges' turns to others. */
-    public boolean tryRunInTurn(Runnable action) {
+    /** Runs a page merge only if a turn is free at once, and returns whether it did. It leaves the second half of the merges' turns to others. */
+    public boolean tryRunInMergeTurn(Runnable action) {
         FileChannel channel = null;
         try {
             channel = openFile();
@@ -124,7 +159,7 @@ public final class MachineQueue {
         } catch (IOException e) {
             LOG.debug("Continuing without a turn from {}", file, e);
         }
-        runAndClose(channel, action);
+        runAndClose(channel, () -> runExtendingContention(action));
         return true;
     }
 

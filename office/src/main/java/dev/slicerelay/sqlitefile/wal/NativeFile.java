@@ -251,7 +251,7 @@ public final class NativeFile implements Closeable {
     }
 
     /** Sends the range's dirty pages to the disk. That makes nothing durable. */
-    void startWriteback(long offset, long length) throws IOException {
+    public void startWriteback(long offset, long length) throws IOException {
         checkResult("write", callFunction(SYNC_FILE_RANGE, descriptor, offset, length, SYNC_FILE_RANGE_WRITE));
     }
 

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,6 +42,22 @@ class MachineQueueTest {
             assertThat(admission).failsWithin(Duration.ofMillis(200));
         });
         assertThat(admission).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void pageMergeExtendsAContentionUntilItsEnd() throws IOException {
+        Path extensionFile = Path.of(file + ".extended");
+        queue.runInMergeTurn(() -> false, () -> {
+            assertThat(extensionFile).doesNotExist();
+            await().atMost(TIMEOUT)
+                    .until(() -> !queue.tryRunInMergeTurn(() -> {})
+                            && extensionFile.toFile().length() > 0);
+        });
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+
+        await().atMost(TIMEOUT)
+                .until(() -> extensionFile.toFile().setLastModified(System.currentTimeMillis()) && queue.isContended());
+        await().atMost(TIMEOUT).until(() -> !queue.isContended());
     }
 
     @Test

@@ -21,8 +21,8 @@ public interface Backend extends AutoCloseable {
     /** Turns the operating system's read-ahead for the writer off, or on again. Only the writer's thread may call it. */
     default void setReadAhead(boolean isEnabled) {}
 
-    /** Starts to read what a large delivery of {@code rowCount} rows to {@code tables} may need. Only the writer's thread may call it. */
-    default void prefetchIndexes(List<Table> tables, long rowCount) {}
+    /** Starts to read what a large delivery of {@code rowCount} rows to {@code tables} may need, and stops what would delay it. Only the writer's thread may call it. */
+    default void prepareLargeDelivery(List<Table> tables, long rowCount) {}
 
     /** Reports that a call on the writer has returned, so that the office is not blocked on the database. */
     default void recordProgress() {}

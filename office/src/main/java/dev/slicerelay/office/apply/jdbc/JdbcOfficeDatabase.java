@@ -121,7 +121,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     public void expectDelivery(long rowCount) {
         Schema stored = writer == null ? null : writer.getSchema();
         if (stored != null && rowCount > MAX_SCATTERED_ROW_COUNT && rowCount >= thresholds.minMergedRowCount()) {
-            backend.prefetchIndexes(stored.tables(), rowCount);
+            backend.prepareLargeDelivery(stored.tables(), rowCount);
         }
     }
 

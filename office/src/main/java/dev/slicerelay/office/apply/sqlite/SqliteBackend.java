@@ -144,12 +144,13 @@ public final class SqliteBackend implements Backend {
 
     /** Which tables change is not known yet. A table's rows are mostly appended or adjacent, and its index entries scattered. */
     @Override
-    public void prefetchIndexes(List<Table> tables, long rowCount) {
+    public void prepareLargeDelivery(List<Table> tables, long rowCount) {
         if (!DatabaseFiles.isPlatformSupported()) {
             return;
         }
         SqliteDialect dialect = requireNonNull(writer);
         try {
+            dialect.getLog().checkpointer().expectMerge();
             List<Integer> rootPages = new ArrayList<>();
             for (Table table : tables) {
                 rootPages.addAll(dialect.getSession()
@@ -160,7 +161,7 @@ public final class SqliteBackend implements Backend {
             }
             dialect.getLog().files().startPrefetch(rootPages, rowCount * PREFETCHED_BYTES_PER_ROW);
         } catch (IOException | SQLException e) {
-            LOG.debug("Cannot prefetch the indexes of {}", file, e);
+            LOG.debug("Cannot prepare a page merge of {}", file, e);
         }
     }
 

@@ -4,7 +4,6 @@ import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sqlite.session.NativeStatement;
 import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
-import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,8 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * Copies a WAL into the database on its own thread and connection, without blocking any reader or writer. It first waits until the
@@ -29,14 +31,15 @@ final class CheckpointPass {
     private static final Duration LARGE_COMMIT_DELAY = Duration.ofSeconds(3);
 
     private static final Duration CONTENTION_POLL_INTERVAL = Duration.ofSeconds(1);
-    /** With less of its disk free, a pass is not postponed, because the WALs of all offices grow meanwhile. */
-    private static final int MIN_FREE_PERCENT = 15;
+    /** With less free disk space, a pass is not postponed, because the WALs of all offices grow meanwhile. */
+    static final long MIN_FREE_BYTES = 1L << 30;
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointPass.class);
     private static final int MAX_ROUND_COUNT = 12;
     private static final Duration READER_POLL_INTERVAL = Duration.ofMillis(60);
 
     private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(1);
     private static final int MAX_COMMIT_POLL_COUNT = 12;
 
     /** A batch has about this many pages, if they are spread evenly over the file. */
@@ -45,30 +48,37 @@ final class CheckpointPass {
     private static final long MIN_WRITEBACK_BYTES = 128 * 1024;
 
     private final DatabaseFiles files;
-    private final BooleanSupplier isMachineContended;
+    private final BooleanSupplier isPostponed;
     private final boolean waitsForReaders;
     private final CompletableFuture<Boolean> demand = new CompletableFuture<>();
-    private final CompletableFuture<?> end;
+    private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+    /** Follows {@link #end}. A cancelled pass starts the writeback of its pages between the two. */
+    private final CompletableFuture<?> threadEnd;
+
     private final CheckpointLock lock;
     private volatile boolean skipsQueue;
     private volatile boolean followsLargeCommit;
     private volatile boolean blocked;
     private volatile boolean cancelled;
+    private boolean hasCopied;
+
+    /** The connection that is in a checkpoint. Guarded by this. */
+    private @Nullable SqlSession copyingSession;
 
     /** Starts the pass. */
     CheckpointPass(
             DatabaseFiles files,
             CheckpointLock lock,
-            BooleanSupplier isMachineContended,
+            BooleanSupplier isPostponed,
             boolean followsLargeCommit,
             boolean waitsForReaders) {
         this.files = files;
-        this.isMachineContended = isMachineContended;
+        this.isPostponed = isPostponed;
         this.followsLargeCommit = followsLargeCommit;
         this.waitsForReaders = waitsForReaders;
         this.lock = lock;
         lock.tryAcquireLock();
-        end = CompletableFuture.runAsync(
+        threadEnd = CompletableFuture.runAsync(
                 this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start);
     }
 
@@ -95,8 +105,50 @@ final class CheckpointPass {
         endPostponement();
     }
 
+    /** Returns whether the pass has only small commits, so that repeating its work costs less than waiting for it. */
+    boolean isInterruptible() {
+        return !followsLargeCommit && !waitsForReaders;
+    }
+
+    /** Waits for the end of the pass, which starts no further checkpoint. It interrupts a running one if {@link #isInterruptible}. */
     void cancelCopy() {
         cancelled = true;
+        startCopy();
+        // SQLite ignores an interrupt that precedes the statement.
+        while (isInterruptible() && !end.isDone()) {
+            interruptCopy();
+            LockSupport.parkNanos(INTERRUPT_INTERVAL.toNanos());
+        }
+        end.join();
+    }
+
+    /** An interrupted checkpoint leaves the wal-index as a killed one does. */
+    private synchronized void interruptCopy() {
+        try {
+            if (copyingSession != null) {
+                copyingSession
+                        .getConnection()
+                        .unwrap(SQLiteConnection.class)
+                        .getDatabase()
+                        .interrupt();
+            }
+        } catch (SQLException e) {
+            LOG.debug("Cannot interrupt the checkpoint of {}", files.getPath(), e);
+        }
+    }
+
+    private synchronized void setCopyingSession(@Nullable SqlSession session) {
+        copyingSession = session;
+    }
+
+    /** Follows {@link #cancelCopy}, and waits until the pass no longer uses the files. */
+    void awaitThreadEnd() {
+        threadEnd.join();
+    }
+
+    /** Must follow the end of the pass. */
+    boolean hasCopied() {
+        return hasCopied;
     }
 
     boolean isDone() {
@@ -111,14 +163,36 @@ final class CheckpointPass {
     }
 
     private void runPass() {
-        if (followsLargeCommit) {
-            awaitDemand(LARGE_COMMIT_DELAY);
+        try {
+            if (followsLargeCommit) {
+                awaitDemand(LARGE_COMMIT_DELAY);
+            }
+            awaitEndOfPostponement();
+            MachineQueue queue =
+                    followsLargeCommit ? MachineQueue.forLargeCheckpoints() : MachineQueue.forCheckpoints();
+            queue.runInTurn(() -> skipsQueue, this::copyLog);
+            end.complete(true);
+        } catch (RuntimeException | Error e) {
+            end.completeExceptionally(e);
         }
-        while (!demand.isDone() && isMachineContended.getAsBoolean() && hasFreeSpace()) {
+        if (cancelled && hasCopied && DatabaseFiles.isPlatformSupported()) {
+            startWriteback();
+        }
+    }
+
+    /** The sync of the merge that has cancelled the pass would otherwise wait for these scattered pages. */
+    private void startWriteback() {
+        try {
+            files.getNativeDatabase().startWriteback(0, 0);
+        } catch (IOException | SQLException e) {
+            LOG.debug("Cannot start the writeback of {}", files.getPath(), e);
+        }
+    }
+
+    private void awaitEndOfPostponement() {
+        while (!demand.isDone() && isPostponed.getAsBoolean() && hasFreeSpace()) {
             awaitDemand(CONTENTION_POLL_INTERVAL);
         }
-        MachineQueue queue = followsLargeCommit ? MachineQueue.forLargeCheckpoints() : MachineQueue.forCheckpoints();
-        queue.runInTurn(() -> skipsQueue, this::copyLog);
     }
 
     private void awaitDemand(Duration timeout) {
@@ -128,8 +202,7 @@ final class CheckpointPass {
     }
 
     private boolean hasFreeSpace() {
-        File file = files.getPath().toFile();
-        return 100 * file.getUsableSpace() >= MIN_FREE_PERCENT * file.getTotalSpace();
+        return files.getPath().toFile().getUsableSpace() >= MIN_FREE_BYTES;
     }
 
     private void copyLog() {
@@ -180,6 +253,7 @@ final class CheckpointPass {
         try {
             for (long offset = 0; offset < length && !skipsQueue; offset += step) {
                 files.getNativeDatabase().awaitWriteback(offset, step);
+                awaitEndOfPostponement();
             }
         } catch (IOException e) {
             throw new SQLException(e.getMessage(), e);
@@ -188,9 +262,17 @@ final class CheckpointPass {
 
     /** The lock belongs to the process, so SQLite takes it over with no gap in which an application could checkpoint, and then releases it. */
     private long runRound(SqlSession session) throws SQLException {
+        hasCopied = true;
+        setCopyingSession(session);
         try {
             return copyFrames(session);
+        } catch (SQLException e) {
+            if (cancelled && e.getErrorCode() == SQLiteErrorCode.SQLITE_INTERRUPT.code) {
+                return 0;
+            }
+            throw e;
         } finally {
+            setCopyingSession(null);
             lock.releaseLock();
             lock.tryAcquireLock();
         }
@@ -211,6 +293,9 @@ final class CheckpointPass {
         long previousCount = 0;
         for (int round = 0; round < MAX_ROUND_COUNT && !cancelled && files.isUnchanged(); round++) {
             long copiedCount = runRound(session);
+            if (cancelled) {
+                return;
+            }
             boolean isComplete = copiedCount >= countFrames(session);
             blocked = !isComplete && copiedCount == previousCount;
             if (isComplete || (blocked && !waitsForReaders)) {

@@ -39,6 +39,9 @@ public final class WalCheckpointer {
     /** After the writer has waited for readers in vain, it waits again after this time, or when the WAL has grown by half. */
     private static final Duration WAIT_INTERVAL = Duration.ofMinutes(1);
 
+    /** A page merge normally starts within this time after its delivery has begun. */
+    private static final Duration MERGE_POSTPONEMENT = Duration.ofSeconds(5);
+
     /** Somewhat below SQLite's default {@code wal_autocheckpoint}. */
     private static final int RESERVED_PAGE_COUNT = 750;
     /** The disk counts as shared for this long after checkpoints or large deliveries of different offices have overlapped. */
@@ -48,13 +51,17 @@ public final class WalCheckpointer {
 
     private final DatabaseFiles files;
     private final SqlSession writer;
-    private final BooleanSupplier isMachineContended;
+    private final BooleanSupplier isPostponed;
     private final long pageSize;
     private final CheckpointLock lock;
     private final MachineQueue checkpointQueue = MachineQueue.forCheckpoints();
     private final MachineQueue deliveryQueue = MachineQueue.forCurrentUser();
     private Generation generation = new Generation(0);
     private @Nullable CheckpointPass pass;
+    /** The last cancelled pass, whose thread may still use the files. */
+    private @Nullable CheckpointPass cancelledPass;
+
+    private volatile long postponementEndNanos = System.nanoTime();
     private long diskCheckSecond;
     private boolean wasDiskShared;
 
@@ -103,7 +110,7 @@ public final class WalCheckpointer {
     }
 
     WalCheckpointer(DatabaseFiles files, SqlSession writer, long pageSize, BooleanSupplier isMachineContended) {
-        this.isMachineContended = isMachineContended;
+        isPostponed = () -> System.nanoTime() - postponementEndNanos < 0 || isMachineContended.getAsBoolean();
         this.files = files;
         this.writer = writer;
         this.pageSize = pageSize;
@@ -123,7 +130,7 @@ public final class WalCheckpointer {
         // After a large commit, the remainder of a finished pass is too large for the writer to copy.
         if (pass == null ? generation.isPassDue() : isLargeCommit && pass.isDone()) {
             pass = new CheckpointPass(
-                    files, lock, isMachineContended, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
+                    files, lock, isPostponed, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
             if (isLargeCommit && files.getPath().toFile().length() < MAX_EMPTY_FILE_BYTES) {
                 // All offices of a machine may be loading, and would otherwise checkpoint together once they are live.
                 pass.startCopy();
@@ -224,18 +231,40 @@ public final class WalCheckpointer {
         runOrWarn(files, () -> WalTruncation.tryTruncate(writer, Duration.ZERO));
     }
 
-    /** Like {@link #awaitPass}, but drops a pass that has not begun to copy. A later commit starts another. */
+    /** Keeps passes from delaying the page merge of a delivery that has just begun. No transaction may be open. */
+    public void expectMerge() throws SQLException {
+        postponementEndNanos = System.nanoTime() + MERGE_POSTPONEMENT.toNanos();
+        if (pass != null && !pass.isDone() && pass.isInterruptible() && generation.sizeBytes < OVERSIZED_BYTES) {
+            cancelPass();
+            // The postponed pass keeps applications from checkpointing.
+            startPassIfDue();
+        }
+    }
+
+    /** Ends the pass soon, unless the WAL has reached its limit, and releases the checkpoint lock. A later commit starts another. */
     void cancelPass() {
         completePassIfDue();
         if (pass != null) {
             pass.cancelCopy();
+            if (pass.hasCopied()) {
+                awaitCancelledPass();
+                cancelledPass = pass;
+            }
+            pass = null;
         }
-        awaitPass();
-        pass = null;
+        lock.releaseLock();
+    }
+
+    private void awaitCancelledPass() {
+        if (cancelledPass != null) {
+            cancelledPass.awaitThreadEnd();
+            cancelledPass = null;
+        }
     }
 
     /** Also releases the checkpoint lock. */
     public void awaitPass() {
+        awaitCancelledPass();
         if (pass != null) {
             pass.awaitEnd();
         }

@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,7 +112,7 @@ class WalCheckpointerTest {
         commitContent(20);
         Path file = log.files().getPath();
         assumeTrue(
-                file.toFile().getUsableSpace() > file.toFile().getTotalSpace() / 5,
+                file.toFile().getUsableSpace() > 2 * CheckpointPass.MIN_FREE_BYTES,
                 "a full disk ends the postponement");
         await().atMost(Duration.ofMinutes(1))
                 .pollInSameThread()
@@ -141,6 +143,40 @@ class WalCheckpointerTest {
                     commitInAnotherProcess();
                     return log.files().getWalIndex().readHeader().getSalt() != salt;
                 });
+    }
+
+    /** A pass waits 300 ms for another commit, so the delays make the cancellation meet it before, during and after its copy. */
+    @Test
+    void cancelledPassLosesNoCommitAndLeavesTheWalBounded() throws SQLException {
+        for (int index = 0; index < 12; index++) {
+            commitContent(8);
+            commitContent(8);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(index % 4 == 0 ? 0 : 300 + 2L * index));
+            log.checkpointer().cancelPass();
+
+            assertThat(writer.queryLong("SELECT length(content) FROM item")).isEqualTo((8 << 20) + commitCount - 1);
+            assertThat(wal.length()).isLessThan(128L << 20);
+        }
+        assertThat(writer.queryList("PRAGMA integrity_check", result -> result.getString(1)))
+                .containsExactly("ok");
+    }
+
+    @Test
+    void expectedMergePostponesThePass() throws Exception {
+        Path file = log.files().getPath();
+        assumeTrue(
+                file.toFile().getUsableSpace() > 2 * CheckpointPass.MIN_FREE_BYTES,
+                "a full disk ends the postponement");
+        commitContent(1);
+        log.checkpointer().expectMerge();
+        long startNanos = System.nanoTime();
+        commitContent(8);
+        commitContent(8);
+
+        await().atMost(Duration.ofMinutes(1))
+                .pollInSameThread()
+                .until(log.files().getWalIndex()::isRestartPossible);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(2));
     }
 
     private void commitInAnotherProcess() throws IOException, InterruptedException {
