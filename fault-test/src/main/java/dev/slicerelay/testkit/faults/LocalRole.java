@@ -98,12 +98,7 @@ final class LocalRole extends FaultTestRole {
 
     @Override
     void runRole(RunReport report) {
-        Path sourceDirectory = directories.getDataDirectory().resolve("source");
-        if (Files.exists(sourceDirectory)
-                || Files.exists(report.getOutputDirectory().resolve("events.log"))) {
-            throw new IllegalArgumentException(
-                    "--output or --data holds an earlier run; delete it or name another directory");
-        }
+        requireNewDirectories(report);
         try (SourceServers servers = new SourceServers(directories.getDataDirectory());
                 TcpProxy writerProxy = TcpProxy.start(servers.getNewest().getPort());
                 LocalCluster cluster = directories.createCluster(
@@ -133,9 +128,7 @@ final class LocalRole extends FaultTestRole {
                 officeIds = workload.getOfficeIds();
                 startOffices(nodes, links, officeIds);
                 if (addedTables.hasLocalData) {
-                    applications.startApplications(officeIds, new SplittableRandom(workloadOptions.seed));
-                    workload.startStockWriter();
-                    addOperatorFaults(cluster, report);
+                    startLocalData(nodes, workload, report);
                 }
                 if (addedTables.hasEdges) {
                     // Only now, because a token needs its office's row, which a scenario may delete.
@@ -166,6 +159,15 @@ final class LocalRole extends FaultTestRole {
         }
     }
 
+    private void requireNewDirectories(RunReport report) {
+        Path sourceDirectory = directories.getDataDirectory().resolve("source");
+        if (Files.exists(sourceDirectory)
+                || Files.exists(report.getOutputDirectory().resolve("events.log"))) {
+            throw new IllegalArgumentException(
+                    "--output or --data holds an earlier run; delete it or name another directory");
+        }
+    }
+
     private void addCrashFaults(SourceServers servers, ObservedOffices offices) {
         registry.addFaults(
                 List.of(FaultCatalog.createCrashFault(SOURCE_NAME, servers::getNewest)),
@@ -175,6 +177,12 @@ final class LocalRole extends FaultTestRole {
                 List.of(FaultCatalog.createCrashFault("office database", offices::getOfficeServer)),
                 WarningScope.forDatabaseConnection(WarningScope::isPostgresOffice),
                 WarningScope.forRelayConnection(WarningScope::isPostgresOffice));
+    }
+
+    private void startLocalData(RunningNodes nodes, ScenarioWorkload workload, RunReport report) {
+        nodes.applications().startApplications(workload.getOfficeIds(), new SplittableRandom(workloadOptions.seed));
+        workload.startStockWriter();
+        addOperatorFaults(nodes.cluster(), report);
     }
 
     /** The fourth office follows only relays. */
