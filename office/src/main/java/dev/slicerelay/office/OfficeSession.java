@@ -196,6 +196,7 @@ public final class OfficeSession implements AutoCloseable {
     /** Runs the retries and reports that are due, connected or not. Returns the milliseconds until the next call. */
     public int runTimers() {
         long nowMillis = getNowMillis();
+        outbox.onRead(nowMillis, receiver.isReceiving());
         receiver.cancelStreamingIfStalled(nowMillis, lastMessageMillis);
         if (receiver.isStreaming()) {
             return TIMER_INTERVAL_MILLIS;

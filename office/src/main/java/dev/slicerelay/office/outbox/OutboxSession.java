@@ -92,6 +92,13 @@ public final class OutboxSession {
         updateUpload();
     }
 
+    /** Precedes each read of the connection. {@code isInDelivery} holds from a delivery's first message to its commit. */
+    public void onRead(long nowMillis, boolean isInDelivery) {
+        if (upload != null) {
+            upload.uploader().recordRead(nowMillis, isInDelivery);
+        }
+    }
+
     public void onResult(Message.WriteResult result) {
         if (upload != null) {
             upload.uploader().addResult(result);

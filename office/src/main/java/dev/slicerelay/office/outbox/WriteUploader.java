@@ -37,10 +37,11 @@ final class WriteUploader implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(WriteUploader.class);
     private static final int MAX_BATCH_COUNT = 2048;
-    private static final int ACTIVE_POLL_MILLIS = 10;
-    private static final int IDLE_POLL_MILLIS = 50;
-    private static final long ACTIVE_MILLIS = 100;
     private static final long SCAN_INTERVAL_MILLIS = 1_000;
+
+    /** For an outbox without pending writes, in which a scan finds only what its version has missed. */
+    private static final long IDLE_SCAN_INTERVAL_MILLIS = 5_000;
+
     private static final long ANSWER_TIMEOUT_MILLIS = 30_000;
 
     /** The rate, in bytes a millisecond, that extends the timeout of a large batch. */
@@ -66,9 +67,11 @@ final class WriteUploader implements AutoCloseable {
     private final OutboxSession.Environment environment;
     private final Queue<WriteResult> results = new ConcurrentLinkedQueue<>();
     private final UploadWindow window = new UploadWindow();
+    private final SessionClocks clocks = new SessionClocks();
+    private final PollInterval pollInterval;
     private final Queue<OpenBatch> openBatches = new ArrayDeque<>();
 
-    /** When the relay answered each write of this stream that was pending at the last scan, by nonce. */
+    /** When, by {@link SessionClocks#getReceiptMillis}, the relay answered each write of this stream that was pending at the last scan, by nonce. */
     private final Map<Long, Long> answerMillis = new LinkedHashMap<>();
 
     private volatile Settlement settlement = Settlement.NONE;
@@ -85,20 +88,25 @@ final class WriteUploader implements AutoCloseable {
     private boolean hasUnsentWrites = true;
     private long nextScanMillis = Long.MIN_VALUE;
     private long resumeMillis = Long.MIN_VALUE;
-    private long activeUntilMillis = Long.MIN_VALUE;
     private long nextCountMillis = Long.MIN_VALUE;
     private String error = "";
     private int failureCount;
     private long firstFailureMillis;
     private int receiptTimeoutCount;
 
-    private record OpenBatch(long index, List<Long> nonces, long weight, long sentMillis) {}
+    private record OpenBatch(long index, List<Long> nonces, long weight, long sentMillis, long sentBlockedMillis) {}
 
     WriteUploader(Supplier<OutboxReader> readers, Consumer<Message> link, OutboxSession.Environment environment) {
         this.readers = readers;
         this.link = link;
         this.environment = environment;
         streamId = environment.streamIds().getAsLong();
+        pollInterval = new PollInterval(environment.monotonicMillis().getAsLong());
+    }
+
+    /** See {@link SessionClocks#recordRead}. */
+    void recordRead(long nowMillis, boolean isInDelivery) {
+        clocks.recordRead(nowMillis, isInDelivery);
     }
 
     void addResult(WriteResult result) {
@@ -131,16 +139,17 @@ final class WriteUploader implements AutoCloseable {
             handleResult(result, nowMillis);
         }
         OpenBatch oldest = openBatches.peek();
-        if (oldest != null && nowMillis - oldest.sentMillis() > ANSWER_TIMEOUT_MILLIS + openBytes / MIN_UPLOAD_RATE) {
-            failStream("the relay has not answered for " + (nowMillis - oldest.sentMillis()) / 1000 + " s", nowMillis);
+        long waitMillis = oldest == null ? 0 : getWaitMillis(oldest, nowMillis);
+        if (waitMillis > ANSWER_TIMEOUT_MILLIS + openBytes / MIN_UPLOAD_RATE) {
+            failStream("the relay has not answered for " + waitMillis / 1000 + " s", nowMillis);
         }
         try {
-            if (nowMillis >= resumeMillis && 2 * openBytes <= window.getLimitBytes()) {
+            if (nowMillis >= resumeMillis && 2 * getQueuedBytes(nowMillis) <= window.getLimitBytes()) {
                 sendDueWrites(nowMillis);
             }
             if (nowMillis >= nextCountMillis) {
-                nextCountMillis = nowMillis + SCAN_INTERVAL_MILLIS + pendingCount / COUNTED_WRITES_PER_MILLI;
                 pendingCount = getReader().countPendingWrites();
+                nextCountMillis = nowMillis + getScanIntervalMillis() + pendingCount / COUNTED_WRITES_PER_MILLI;
                 if (pendingCount == 0 && openBatches.isEmpty() && nowMillis >= resumeMillis) {
                     clearFailures();
                 }
@@ -149,7 +158,31 @@ final class WriteUploader implements AutoCloseable {
             close();
             failStream(String.valueOf(e.getMessage()), nowMillis);
         }
-        return nowMillis < activeUntilMillis || hasUnsentWrites ? ACTIVE_POLL_MILLIS : IDLE_POLL_MILLIS;
+        // An answer wakes the uploader.
+        return hasUnsentWrites && openBatches.isEmpty()
+                ? Math.clamp(Math.max(nowMillis, resumeMillis) - nowMillis, PollInterval.MIN_MILLIS, PollInterval.MAX_MILLIS)
+                : pollInterval.getMillis(nowMillis);
+    }
+
+    private long getScanIntervalMillis() {
+        return pendingCount == 0 && answerMillis.isEmpty() && error.isEmpty() ? IDLE_SCAN_INTERVAL_MILLIS : SCAN_INTERVAL_MILLIS;
+    }
+
+    private long getBlockedMillis(OpenBatch batch, long nowMillis) {
+        return clocks.getBlockedMillis(nowMillis) - batch.sentBlockedMillis();
+    }
+
+    /** Returns for how long the session could have read the answer to {@code batch}. */
+    private long getWaitMillis(OpenBatch batch, long nowMillis) {
+        return nowMillis - batch.sentMillis() - getBlockedMillis(batch, nowMillis);
+    }
+
+    /** Returns the unanswered bytes, less those that the slowest link has carried while the session could read no answer. */
+    private long getQueuedBytes(long nowMillis) {
+        OpenBatch oldest = openBatches.peek();
+        long carriedBytes = oldest == null ? 0 : getBlockedMillis(oldest, nowMillis) * MIN_UPLOAD_RATE;
+        // The relay's limit applies to all of them.
+        return Math.max(0, openBytes - Math.min(carriedBytes, WriteBatch.MAX_WINDOW_BYTES - window.getLimitBytes()));
     }
 
     private void handleResult(WriteResult result, long nowMillis) {
@@ -164,8 +197,9 @@ final class WriteUploader implements AutoCloseable {
         for (; batch != null && batch.index() <= result.batchIndex(); batch = openBatches.peek()) {
             openBatches.remove();
             openBytes -= batch.weight();
-            window.recordAnswer(batch.weight(), nowMillis - batch.sentMillis());
-            batch.nonces().forEach(nonce -> answerMillis.replace(nonce, nowMillis));
+            window.recordAnswer(batch.weight(), getWaitMillis(batch, nowMillis));
+            long receiptMillis = clocks.getReceiptMillis(nowMillis);
+            batch.nonces().forEach(nonce -> answerMillis.replace(nonce, receiptMillis));
             if (!batch.nonces().isEmpty()) {
                 clearFailures();
             }
@@ -191,8 +225,12 @@ final class WriteUploader implements AutoCloseable {
         version = outbox.readVersion();
         List<OfficeWrite> writes = List.of();
         if (version != previousVersion || hasUnsentWrites || nowMillis >= nextScanMillis) {
-            nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
-            writes = readNextWrites(outbox, scanOutbox(outbox, nowMillis));
+            writes = readNextWrites(outbox, scanOutbox(outbox, nowMillis), nowMillis);
+            nextScanMillis = nowMillis + (writes.isEmpty() ? getScanIntervalMillis() : SCAN_INTERVAL_MILLIS);
+            if (!writes.isEmpty()) {
+                pollInterval.recordWrites(nowMillis);
+                nextCountMillis = pendingCount == 0 ? Math.min(nextCountMillis, nextScanMillis) : nextCountMillis;
+            }
         }
         Settlement latest = settlement;
         if (!writes.isEmpty() || latest.number() > sentSettledNumber) {
@@ -201,12 +239,11 @@ final class WriteUploader implements AutoCloseable {
             Settlement current = new Settlement(latest.number(), outbox.readPosition());
             WriteBatch batch = environment.signers().get().signBatch(streamId, nextBatchIndex, writes, current);
             List<Long> nonces = writes.stream().map(OfficeWrite::nonce).toList();
-            OpenBatch open = new OpenBatch(nextBatchIndex++, nonces, batch.computeWeight(), nowMillis);
+            OpenBatch open = new OpenBatch(nextBatchIndex++, nonces, batch.computeWeight(), nowMillis, clocks.getBlockedMillis(nowMillis));
             openBatches.add(open);
             openBytes += open.weight();
             nonces.forEach(nonce -> answerMillis.put(nonce, UNANSWERED));
             sentSettledNumber = latest.number();
-            activeUntilMillis = nowMillis + ACTIVE_MILLIS;
             link.accept(batch);
         }
     }
@@ -221,7 +258,7 @@ final class WriteUploader implements AutoCloseable {
         }
         long timeoutMillis =
                 Backoff.computeDelay(RECEIPT_TIMEOUT_MILLIS, MAX_RECEIPT_TIMEOUT_MILLIS, receiptTimeoutCount);
-        if (answerMillis.values().stream().findFirst().orElse(UNANSWERED) < nowMillis - timeoutMillis) {
+        if (answerMillis.values().stream().findFirst().orElse(UNANSWERED) < clocks.getReceiptMillis(nowMillis) - timeoutMillis) {
             // The source has lost the write in a failover, a copy of this database has settled its receipt, or
             // deliveries are stopped.
             receiptTimeoutCount++;
@@ -232,10 +269,10 @@ final class WriteUploader implements AutoCloseable {
                 .toList();
     }
 
-    private List<OfficeWrite> readNextWrites(OutboxReader outbox, List<Long> nonces) {
+    private List<OfficeWrite> readNextWrites(OutboxReader outbox, List<Long> nonces, long nowMillis) {
         List<OfficeWrite> writes = new ArrayList<>();
         int maxCount = Math.min(nonces.size(), MAX_SENT_COUNT - answerMillis.size());
-        long freeBytes = window.getLimitBytes() - openBytes;
+        long freeBytes = window.getLimitBytes() - getQueuedBytes(nowMillis);
         for (long nonce : nonces.subList(0, maxCount)) {
             OfficeWrite write = outbox.findWrite(nonce).orElse(null);
             freeBytes -= write == null ? 0 : WriteBatch.computeWeight(write);

@@ -112,6 +112,56 @@ class WriteUploaderTest {
     }
 
     @Test
+    void keepsSendingAndRepeatsNothingWhileTheSessionAppliesADelivery() {
+        addWrite(0, 1000);
+        pollAfter(1);
+        answerBatch();
+        uploader.recordRead(nowMillis, true);
+        for (long nonce = 1; nonce <= 300; nonce++) {
+            addWrite(nonce, 1000);
+            pollAfter(1000);
+        }
+
+        assertThat(batches).extracting(WriteBatch::streamId).containsOnly(1L);
+        assertThat(batches).flatExtracting(WriteBatch::writes).hasSize(300);
+
+        // The timeouts continue afterwards.
+        while (streamCount == 1 && nowMillis < 320_000) {
+            uploader.recordRead(nowMillis, false);
+            pollAfter(250);
+        }
+        assertThat(nowMillis).isBetween(309_000L, 312_000L);
+    }
+
+    @Test
+    void blockedSessionLeavesNoMoreUnansweredThanTheRelayAccepts() {
+        LongStream.range(0, 5000).forEach(nonce -> addWrite(nonce, 1000));
+        uploader.recordRead(nowMillis, true);
+        while (nowMillis < 3_600_000) {
+            pollAfter(10_000);
+        }
+
+        assertThat(batches.stream().mapToLong(WriteBatch::computeWeight).sum())
+                .isBetween(WriteBatch.MAX_WINDOW_BYTES / 2L, (long) WriteBatch.MAX_WINDOW_BYTES);
+    }
+
+    @Test
+    void pollsOftenOnlyWhileWritesAreFrequent() {
+        pollAfter(1);
+        assertThat(uploader.poll()).isEqualTo(PollInterval.MAX_MILLIS);
+        for (long nonce = 0; nonce < 20; nonce++) {
+            addWrite(nonce, 10);
+            pollAfter(100);
+            answerBatch();
+        }
+        assertThat(uploader.poll()).isEqualTo(PollInterval.MIN_MILLIS);
+
+        pending.clear();
+        pollAfter(60_000);
+        assertThat(uploader.poll()).isEqualTo(PollInterval.MAX_MILLIS);
+    }
+
+    @Test
     void recoversFromAFailingDatabase() {
         addWrite(1, 10);
         isDatabaseFailing = true;
