@@ -193,7 +193,7 @@ final class OfficeRecords {
     private static @Nullable List<@Nullable String> splitFields(@Nullable ByteBuffer text) {
         return text == null
                 ? null
-                : OfficeRow.splitFields(ISO_8859_1.decode(text).toString()).orElse(null);
+                : RecordPack.splitFields(ISO_8859_1.decode(text).toString()).orElse(null);
     }
 
     private static SQLException createConflict(@Nullable SQLException cause) {

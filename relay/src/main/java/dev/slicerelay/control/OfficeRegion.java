@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.source.RecordPack;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -71,7 +72,7 @@ public record OfficeRegion(String name, String id) {
             statement.setObject(1, text, Types.OTHER);
             try (ResultSet rows = statement.executeQuery()) {
                 while (rows.next()) {
-                    String field = OfficeRow.splitFields(new String(rows.getBytes(2), ISO_8859_1))
+                    String field = RecordPack.splitFields(new String(rows.getBytes(2), ISO_8859_1))
                             .orElseThrow()
                             .getFirst();
                     regions.add(new OfficeRegion(

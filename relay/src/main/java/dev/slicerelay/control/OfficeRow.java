@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -55,33 +54,6 @@ record OfficeRow(List<String> columnIds, List<Long> hashes) {
     String computeDigest(@Nullable String identityColumnId) {
         return Digests.computeHexHash(selectHashes(identityColumnId == null ? columnIds : List.of(identityColumnId))
                 .toString());
-    }
-
-    /** Returns the unquoted fields of PostgreSQL's text form of a row, with null for NULL, or nothing if {@code text} is not one. */
-    static Optional<List<@Nullable String>> splitFields(String text) {
-        if (!text.startsWith("(") || !text.endsWith(")")) {
-            return Optional.empty();
-        }
-        List<@Nullable String> fields = new ArrayList<>();
-        StringBuilder field = new StringBuilder();
-        int start = 1;
-        boolean isQuoted = false;
-        for (int index = 1; index < text.length(); index++) {
-            char character = text.charAt(index);
-            boolean isLast = index == text.length() - 1;
-            if (isLast || (character == ',' && !isQuoted)) {
-                fields.add(index == start ? null : field.toString());
-                field.setLength(0);
-                start = index + 1;
-            } else if (character == '\\' || (isQuoted && character == '"' && text.charAt(index + 1) == '"')) {
-                field.append(text.charAt(++index));
-            } else if (character == '"') {
-                isQuoted = !isQuoted;
-            } else {
-                field.append(character);
-            }
-        }
-        return isQuoted || start != text.length() ? Optional.empty() : Optional.of(fields);
     }
 
     /** Each character of {@code field} stands for one byte. */

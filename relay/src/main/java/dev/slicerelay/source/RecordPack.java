@@ -3,6 +3,7 @@ package dev.slicerelay.source;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,33 @@ public final class RecordPack {
             records.add(new Images(removeTilde(oldRow), removeTilde(newRow), isExact ? kind : Kind.DOUBTFUL));
         }
         return records;
+    }
+
+    /** Returns the unquoted fields of PostgreSQL's text form of a row, with null for NULL, or nothing if {@code text} is not one. */
+    public static Optional<List<@Nullable String>> splitFields(String text) {
+        if (!text.startsWith("(") || !text.endsWith(")")) {
+            return Optional.empty();
+        }
+        List<@Nullable String> fields = new ArrayList<>();
+        StringBuilder field = new StringBuilder();
+        int start = 1;
+        boolean isQuoted = false;
+        for (int index = 1; index < text.length(); index++) {
+            char character = text.charAt(index);
+            boolean isLast = index == text.length() - 1;
+            if (isLast || (character == ',' && !isQuoted)) {
+                fields.add(index == start ? null : field.toString());
+                field.setLength(0);
+                start = index + 1;
+            } else if (character == '\\' || (isQuoted && character == '"' && text.charAt(index + 1) == '"')) {
+                field.append(text.charAt(++index));
+            } else if (character == '"') {
+                isQuoted = !isQuoted;
+            } else {
+                field.append(character);
+            }
+        }
+        return isQuoted || start != text.length() ? Optional.empty() : Optional.of(fields);
     }
 
     private static boolean isPartial(@Nullable ByteBuffer row) {

@@ -6,12 +6,14 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.WriteRules.WrittenReference;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.StatementPipeline;
+import dev.slicerelay.writes.DeviceBatch.Refusal;
 import dev.slicerelay.writes.ReferenceProver.Test;
 import dev.slicerelay.writes.ReferenceProver.Verdict;
 import dev.slicerelay.writes.SliceHistory.Answer;
 import dev.slicerelay.writes.SliceHistory.Question;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans writes before their transaction begins, because the ledger may take long. Not thread-safe. */
 final class AttemptPlanner {
+    /** If a relay keeps lagging, the source then searches the children of a row that the ledger has in the slice. */
+    private static final Duration MAX_LEDGER_WAIT = Duration.ofSeconds(15);
+
     private final Connection connection;
     private final SourceRules rules;
     private final SliceHistory history;
@@ -35,11 +40,11 @@ final class AttemptPlanner {
      * What the planning of one write may use.
      *
      * @param hasLedger whether the ledger can know the office at the write's position
-     * @param refusalNanos when the source refused this write provisionally; null for a first attempt, which searches nothing
+     * @param refusal null for a first attempt, which searches nothing
      * @param acceptsProofs false if the ledger lacks the present version of a row that the write names
      */
     private record Means(
-            Attempt attempt, boolean hasLedger, @Nullable Long refusalNanos, boolean acceptsProofs) {}
+            Attempt attempt, boolean hasLedger, @Nullable Refusal refusal, boolean acceptsProofs) {}
 
     AttemptPlanner(Connection connection, SourceRules rules, SliceHistory history) {
         this.connection = connection;
@@ -101,7 +106,7 @@ final class AttemptPlanner {
             Means means = new Means(
                     attempt,
                     !isLost && write.position().horizon() >= batch.firstHorizon,
-                    attempt.equals(batch.attempts.getFirst()) ? batch.refusalNanos : null,
+                    attempt.equals(batch.attempts.getFirst()) ? batch.refusal : null,
                     acceptsProofs);
             attempt.plan = WritePlanner.planWrite(
                     OperationParser.parseOperations(write.operations()),
@@ -139,7 +144,8 @@ final class AttemptPlanner {
         Test test;
         if (past == Answer.YES) {
             test = acceptProof(means, parent, false);
-        } else if (!parent.readsChildren()) {
+        } else if (!parent.readsChildren()
+                || (means.refusal != null && means.refusal.exhaustedOperations().contains(operation))) {
             test = past == Answer.LATER ? Test.PROVISIONAL : Test.COMPLETE;
         } else {
             test = askAtHead(means, parent, past == Answer.LATER);
@@ -148,13 +154,9 @@ final class AttemptPlanner {
     }
 
     private Answer askAtPosition(Means means, Parent parent) {
-        boolean maySearch = means.refusalNanos != null;
+        boolean maySearch = means.refusal != null;
         if (!means.hasLedger || parent.values.isEmpty()) {
             return Answer.UNKNOWN;
-        }
-        if (!maySearch && !parent.readsChildren() && verifier.isChanging(parent.reference.parentId())) {
-            // The source's test is cheaper than a wait for the ledger.
-            return Answer.LATER;
         }
         Answer answer = history.findAnswer(parent.question, maySearch);
         if (answer == Answer.YES || answer == Answer.LATER) {
@@ -176,14 +178,21 @@ final class AttemptPlanner {
         if (parent.values.isEmpty()) {
             return Test.COMPLETE;
         }
+        Refusal refusal = means.refusal;
         // The ledger then also has the device's earlier writes.
-        boolean isCurrent = means.refusalNanos != null && history.getConfirmedNanos() - means.refusalNanos >= 0;
+        boolean isCurrent = refusal != null && history.getConfirmedNanos() - refusal.startNanos() >= 0;
         Answer answer = history.findAnswerAtHead(parent.question);
         if (answer == Answer.UNKNOWN) {
             answer = parent.tryResolveKey() ? history.findAnswerAtHead(parent.question) : Answer.NO;
         }
+        boolean isOverdue = refusal != null && System.nanoTime() - refusal.startNanos() > MAX_LEDGER_WAIT.toNanos();
         return switch (answer) {
-            case YES -> verifier.isLedgerLagging() ? Test.PROVISIONAL : acceptProof(means, parent, true);
+            case YES -> {
+                if (verifier.isLedgerLagging()) {
+                    yield isOverdue && !awaitsPastAnswer ? Test.COMPLETE : Test.PROVISIONAL;
+                }
+                yield acceptProof(means, parent, true);
+            }
             case NO -> isCurrent && !awaitsPastAnswer ? Test.BOUNDED : Test.PROVISIONAL;
             case UNKNOWN -> awaitsPastAnswer ? Test.PROVISIONAL : Test.COMPLETE;
             case LATER -> Test.PROVISIONAL;
@@ -240,7 +249,8 @@ final class AttemptPlanner {
                 ParentVersion version = readVersion();
                 if (version != null) {
                     resolvedKey = version.key();
-                    question = createQuestion(reference.parentKeyColumnIds(), version.key());
+                    question = createQuestion(
+                            reference.parentKey().stream().map(Column::id).toList(), version.key());
                 }
             }
             return resolvedKey != null;

@@ -4,6 +4,7 @@ import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,13 @@ final class DeviceBatch {
     /** The ledger knows nothing about this device's office before this horizon. */
     final long firstHorizon;
 
-    /** When the first write first met {@link Obstacle#UNPROVEN}, or null. The ledger is then searched for its references. */
+    /** Null unless the first write has met {@link Obstacle#UNPROVEN}. The ledger is then searched for its references. */
     @Nullable
-    Long refusalNanos;
+    Refusal refusal;
+
+    /** With {@link Obstacle#UNPROVEN}, the refused operation if its test has read all children of the rows that it names. */
+    @Nullable
+    Integer exhaustedOperation;
 
     /** Whether a transient failure rejects the first write, unless it has waited for a lock. */
     boolean isLastAttempt;
@@ -37,6 +42,9 @@ final class DeviceBatch {
 
     /** A write that was decided in {@code epoch}. */
     record Decision(UUID key, long epoch) {}
+
+    /** When a write first met {@link Obstacle#UNPROVEN}, and each {@link #exhaustedOperation} since. */
+    record Refusal(long startNanos, Set<Integer> exhaustedOperations) {}
 
     /** Why the next write of a device stays undecided. */
     enum Obstacle {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +19,14 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes the gap between the ledger and the source, in which a key can pass to another row, and a row can leave a slice.
  *
  * <p>It runs after a transaction's writes, whose foreign keys then lock each parent's key. A proof at a write's position holds if the parent's
- * version at the source is one that the ledger had, because that is then the row of the proof. For every other proof, the transaction
- * waits until the ledger has all commits so far, and asks again. Not thread-safe.
+ * version at the source is one that the ledger had, or if the journal shows that no later transaction has freed its key.
+ * For every other proof, the transaction waits until the ledger has all commits so far, and asks again. Not thread-safe.
  */
 final class ProofVerifier {
     /** No transaction relies on waiting for a ledger that lags more. */
@@ -35,14 +35,11 @@ final class ProofVerifier {
     private static final Duration WAIT_TIMEOUT = MAX_LAG.multipliedBy(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-    /** How long a table counts as one whose referenced rows keep changing. */
-    private static final Duration CHANGE_MEMORY = Duration.ofSeconds(10);
-
     private final Connection connection;
     private final SliceHistory history;
 
-    /** By table id, when a proof last needed a wait because its row had changed. */
-    private final Map<Long, Long> changeNanos = new HashMap<>();
+    /** The last head after which the journal was of no use. */
+    private @Nullable Position unreadableHead;
 
     /** Transaction ids from {@code first} to before {@code end}, with their epochs. */
     private record IdRange(long first, long end) {
@@ -64,15 +61,10 @@ final class ProofVerifier {
         return System.nanoTime() - history.getConfirmedNanos() > MAX_LAG.toNanos();
     }
 
-    /** Returns whether a proof about a row of {@code tableId} is likely to need a wait. */
-    boolean isChanging(long tableId) {
-        Long nanos = changeNanos.get(tableId);
-        return nanos != null && System.nanoTime() - nanos < CHANGE_MEMORY.toNanos();
-    }
-
     /** Returns those of {@code proofs} that would need a wait. The ledger was at {@code head} before it gave them. */
     Set<Proof> findUnsettledProofs(Collection<Proof> proofs, Position head) throws SQLException {
         Set<Proof> changed = findDoubts(proofs, head).changed;
+        removeContinuousRows(changed, head);
         proofs.stream().filter(Proof::isAtHead).forEach(changed::add);
         return changed;
     }
@@ -86,9 +78,9 @@ final class ProofVerifier {
             throws SQLException {
         Doubts doubts = findDoubts(proofs, head);
         long nowNanos = System.nanoTime();
-        doubts.changed.forEach(proof -> changeNanos.put(proof.reference().parentId(), nowNanos));
         doubts.changed.stream().filter(mayBeReusedHere).forEach(doubts.misnamed::add);
         Set<Proof> unsettled = doubts.changed;
+        removeContinuousRows(unsettled, head);
         proofs.stream().filter(Proof::isAtHead).forEach(unsettled::add);
         if (!unsettled.isEmpty() && awaitLedger(nowNanos)) {
             unsettled.removeIf(proof -> proof.isAtHead()
@@ -97,6 +89,25 @@ final class ProofVerifier {
         }
         unsettled.addAll(doubts.misnamed);
         return unsettled;
+    }
+
+    /** Removes the proofs whose rows have only been updated since {@code head}. */
+    private void removeContinuousRows(Set<Proof> changed, Position head) throws SQLException {
+        Map<Long, List<Proof>> proofsByTable = changed.stream()
+                .collect(Collectors.groupingBy(proof -> proof.reference().parentId()));
+        for (List<Proof> proofs : proofsByTable.values()) {
+            FreedKeys freed = head.equals(unreadableHead)
+                    ? null
+                    : FreedKeys.readKeys(connection, proofs.getFirst().reference(), head)
+                            .orElse(null);
+            if (freed == null) {
+                unreadableHead = head;
+                return;
+            }
+            proofs.stream()
+                    .filter(proof -> !freed.mayContainKey(proof.question()) && history.isSameRow(proof.question()))
+                    .forEach(changed::remove);
+        }
     }
 
     /** Returns whether the ledger has got every commit before {@code startNanos} in time. */
@@ -114,7 +125,7 @@ final class ProofVerifier {
     private Doubts findDoubts(Collection<Proof> proofs, Position head) throws SQLException {
         Doubts doubts = new Doubts(createProofSet(), createProofSet());
         // A reference has long texts, which makes its hash expensive.
-        Map<WrittenReference, List<Proof>> proofsByReference = proofs.stream()
+        IdentityHashMap<WrittenReference, List<Proof>> proofsByReference = proofs.stream()
                 .filter(proof -> !proof.isAtHead() || proof.resolvedKey() != null)
                 .collect(Collectors.groupingBy(Proof::reference, IdentityHashMap::new, Collectors.toList()));
         if (proofsByReference.isEmpty()) {
@@ -129,7 +140,7 @@ final class ProofVerifier {
                     group -> ParentVersion.addQuery(pipeline, group.getFirst().reference(), listValues(group)));
             pipeline.addStatements(WriteLog.getSql("read-unseen-ids.sql"), head.epoch(), head.horizon());
             var _ = pipeline.readRows(_ -> true);
-            Map<Proof, ParentVersion> versions = new IdentityHashMap<>();
+            IdentityHashMap<Proof, ParentVersion> versions = new IdentityHashMap<>();
             for (List<Proof> group : groups) {
                 Map<List<String>, ParentVersion> found = ParentVersion.readVersions(pipeline, listValues(group));
                 group.forEach(proof -> versions.put(proof, found.get(proof.values())));

@@ -4,7 +4,9 @@ import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.writes.DeviceBatch.Decision;
+import dev.slicerelay.writes.DeviceBatch.Refusal;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +31,7 @@ final class Submission {
     private List<OfficeWrite> writes;
     private Lane lane;
     private @Nullable Decision previous;
-    private @Nullable Long refusalNanos;
+    private @Nullable Refusal refusal;
     private int waitCount;
     private int failureCount;
     private int transactionFailureCount;
@@ -85,7 +87,7 @@ final class Submission {
         DeviceBatch batch = new DeviceBatch(device, writes.subList(0, writeCount), firstHorizon);
         batch.previous = previous;
         batch.senderPositions = senderPositions;
-        batch.refusalNanos = refusalNanos;
+        batch.refusal = refusal;
         batch.isLastAttempt = failureCount >= MAX_FAILURE_COUNT;
         batch.mayTimeOut = lane == Lane.SLOW;
         return batch;
@@ -96,7 +98,7 @@ final class Submission {
         if (batch.decidedCount > 0) {
             writes = writes.subList(batch.decidedCount, writes.size());
             previous = new Decision(batch.attempts.get(batch.decidedCount - 1).key, epoch);
-            refusalNanos = null;
+            refusal = null;
             waitCount = 0;
             waitStartNanos = System.nanoTime();
             failureCount = countEarlierFailures();
@@ -120,10 +122,13 @@ final class Submission {
             case UNPROVEN -> {
                 // A search of the ledger can take as long as a catch-up.
                 leaveSharedLane();
-                if (refusalNanos != null) {
+                boolean isFirst = refusal == null;
+                refusal = isFirst ? new Refusal(System.nanoTime(), new HashSet<>()) : refusal;
+                boolean isNewOperation = batch.exhaustedOperation != null
+                        && Objects.requireNonNull(refusal).exhaustedOperations().add(batch.exhaustedOperation);
+                if (!isFirst && !isNewOperation) {
                     return computeBackoff(waitCount++, MAX_LOCK_BACKOFF_MILLIS);
                 }
-                refusalNanos = System.nanoTime();
             }
         }
         return Duration.ZERO;
@@ -139,7 +144,7 @@ final class Submission {
     boolean hasBrieflyWaited() {
         return lane == Lane.CONTENDED
                 && failureCount + transactionFailureCount == 0
-                && (waitCount == 1 || (waitCount == 0 && refusalNanos != null));
+                && (waitCount == 1 || (waitCount == 0 && refusal != null));
     }
 
     int getTransactionFailureCount() {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteRunner {
     private static final Pattern TRANSIENT_STATE = Pattern.compile("55P03|25006|(40|53|57|58|08|XX)...");
 
+    private static final String OMISSION_SUFFIX = ": rows omitted";
+
     private final Connection connection;
     private final Map<String, String> namesBySql = new HashMap<>();
 
@@ -62,12 +64,19 @@ final class WriteRunner {
             return state.equals(Step.REFUSAL_STATE);
         }
 
+        /** Returns whether a bounded test has left children unread, in this write or an earlier one of the transaction. */
+        boolean hasOmittedRows() {
+            return message.endsWith(OMISSION_SUFFIX);
+        }
+
         Rejection toRejection() {
+            String index =
+                    hasOmittedRows() ? message.substring(0, message.length() - OMISSION_SUFFIX.length()) : message;
             if (step != null
                     && isRefusal()
-                    && message.matches("\\d{1,9}")
-                    && Integer.parseInt(message) < step.getChecks().size()) {
-                return step.getChecks().get(Integer.parseInt(message)).inOperation(step.getOperation());
+                    && index.matches("\\d{1,9}")
+                    && Integer.parseInt(index) < step.getChecks().size()) {
+                return step.getChecks().get(Integer.parseInt(index)).inOperation(step.getOperation());
             }
             Rejection rejection = new Rejection(
                     Cause.SOURCE_ERROR,

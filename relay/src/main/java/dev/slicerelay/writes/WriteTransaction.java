@@ -108,6 +108,7 @@ final class WriteTransaction {
                 batch.obstacle =
                         streamUsedProofs(batch).anyMatch(invalidProofs::contains) ? Obstacle.UNPROVEN : Obstacle.NONE;
                 batch.decidedCount = 0;
+                batch.exhaustedOperation = null;
             }
         }
     }
@@ -319,6 +320,9 @@ final class WriteTransaction {
         boolean isTimeout = failure.state().equals(SqlStates.QUERY_CANCELED);
         if (failure.isRefusal() && requireNonNull(attempt.plan).dependsOnProof()) {
             batch.obstacle = Obstacle.UNPROVEN;
+            if (failure.step() != null && !failure.hasOmittedRows()) {
+                batch.exhaustedOperation = failure.step().getOperation();
+            }
         } else if (SqlStates.isContention(failure.state())) {
             batch.obstacle = Obstacle.LOCKED;
         } else if (isTimeout && !(batch.mayTimeOut && batch.decidedCount == 0)) {

@@ -2,6 +2,7 @@ package dev.slicerelay.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.source.RecordPack;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
@@ -26,7 +27,7 @@ class OfficeRowTest {
                         connection, "SELECT ROW(?::text, ?::text, ?::text)::text", row -> row.getString(1), (Object[])
                                 fields);
 
-                assertThat(OfficeRow.splitFields(text)).as(text).hasValue(Arrays.asList(fields));
+                assertThat(RecordPack.splitFields(text)).as(text).hasValue(Arrays.asList(fields));
             }
         }
     }
@@ -35,8 +36,8 @@ class OfficeRowTest {
     void refusesOrSplitsAnyText() {
         long splitCount = 0;
         for (int iteration = 0; iteration < 100_000; iteration++) {
-            splitCount += OfficeRow.splitFields("(" + generateText() + ")").isPresent() ? 1 : 0;
-            OfficeRow.splitFields(generateText());
+            splitCount += RecordPack.splitFields("(" + generateText() + ")").isPresent() ? 1 : 0;
+            RecordPack.splitFields(generateText());
         }
         assertThat(splitCount).isBetween(1L, 99_999L);
     }

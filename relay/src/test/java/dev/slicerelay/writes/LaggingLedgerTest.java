@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proofs of a ledger that lacks the source's last commits. Office 1 had customer 2 and product 1 at its position. */
 class LaggingLedgerTest {
@@ -73,7 +75,8 @@ class LaggingLedgerTest {
     void installRules() throws SQLException {
         fixture.install("""
                 CREATE TABLE branch (id integer PRIMARY KEY);
-                CREATE TABLE customer (id integer PRIMARY KEY, branch_id integer, name text);
+                CREATE TABLE customer (dropped integer, id integer PRIMARY KEY, branch_id integer, name text);
+                ALTER TABLE customer DROP dropped;
                 CREATE TABLE invoice (id serial PRIMARY KEY, branch_id integer, customer_id integer REFERENCES customer);
                 CREATE TABLE product (id integer PRIMARY KEY);
                 CREATE TABLE line (id serial PRIMARY KEY, branch_id integer, product_id integer REFERENCES product);
@@ -135,10 +138,34 @@ class LaggingLedgerTest {
     }
 
     @Test
-    void rowThatWasJustUpdatedIsTheSameRow() {
-        source.execute("UPDATE customer SET name = 'renamed'");
+    void updatesAndOtherDeletesNeedNoCurrentLedger() {
+        source.execute(
+                "UPDATE customer SET name = 'renamed'; INSERT INTO customer VALUES (3, 2); DELETE FROM customer WHERE id = 3");
 
-        assertThat(decideAfterLag(INVOICE)).startsWith("applied");
+        assertThat(fixture.decideWrite("1", INVOICE)).startsWith("applied");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE customer SET id = 4; INSERT INTO customer VALUES (3, 2); UPDATE customer SET id = 2 WHERE id = 3",
+                "SET session_replication_role = replica; " + REUSE,
+                "ALTER TABLE customer DISABLE TRIGGER USER; " + REUSE + "; ALTER TABLE customer ENABLE TRIGGER USER",
+                "INSERT INTO line (branch_id) SELECT 2 FROM generate_series(1, 50001); " + REUSE
+            })
+    void journalMissesNoReuse(String statements) {
+        ledger.isKeyReused = true;
+        source.execute(statements);
+
+        assertThat(decideAfterLag(INVOICE)).startsWith("rejected unproven_reference");
+    }
+
+    @Test
+    void referenceToARowWithFewChildrenIsRejectedWithoutACurrentLedger() {
+        source.execute("INSERT INTO product VALUES (2); INSERT INTO line (branch_id, product_id) VALUES (2, 2)");
+
+        assertThat(fixture.decideWrite("1", "[{'update': 'line', 'key': {'id': 0}, 'set': {'product_id': 2}}]"))
+                .startsWith("rejected forbidden_reference");
     }
 
     @Test

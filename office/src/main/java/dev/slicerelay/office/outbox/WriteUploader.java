@@ -160,12 +160,15 @@ final class WriteUploader implements AutoCloseable {
         }
         // An answer wakes the uploader.
         return hasUnsentWrites && openBatches.isEmpty()
-                ? Math.clamp(Math.max(nowMillis, resumeMillis) - nowMillis, PollInterval.MIN_MILLIS, PollInterval.MAX_MILLIS)
+                ? Math.clamp(
+                        Math.max(nowMillis, resumeMillis) - nowMillis, PollInterval.MIN_MILLIS, PollInterval.MAX_MILLIS)
                 : pollInterval.getMillis(nowMillis);
     }
 
     private long getScanIntervalMillis() {
-        return pendingCount == 0 && answerMillis.isEmpty() && error.isEmpty() ? IDLE_SCAN_INTERVAL_MILLIS : SCAN_INTERVAL_MILLIS;
+        return pendingCount == 0 && answerMillis.isEmpty() && error.isEmpty()
+                ? IDLE_SCAN_INTERVAL_MILLIS
+                : SCAN_INTERVAL_MILLIS;
     }
 
     private long getBlockedMillis(OpenBatch batch, long nowMillis) {
@@ -239,7 +242,8 @@ final class WriteUploader implements AutoCloseable {
             Settlement current = new Settlement(latest.number(), outbox.readPosition());
             WriteBatch batch = environment.signers().get().signBatch(streamId, nextBatchIndex, writes, current);
             List<Long> nonces = writes.stream().map(OfficeWrite::nonce).toList();
-            OpenBatch open = new OpenBatch(nextBatchIndex++, nonces, batch.computeWeight(), nowMillis, clocks.getBlockedMillis(nowMillis));
+            OpenBatch open = new OpenBatch(
+                    nextBatchIndex++, nonces, batch.computeWeight(), nowMillis, clocks.getBlockedMillis(nowMillis));
             openBatches.add(open);
             openBytes += open.weight();
             nonces.forEach(nonce -> answerMillis.put(nonce, UNANSWERED));
@@ -258,7 +262,8 @@ final class WriteUploader implements AutoCloseable {
         }
         long timeoutMillis =
                 Backoff.computeDelay(RECEIPT_TIMEOUT_MILLIS, MAX_RECEIPT_TIMEOUT_MILLIS, receiptTimeoutCount);
-        if (answerMillis.values().stream().findFirst().orElse(UNANSWERED) < clocks.getReceiptMillis(nowMillis) - timeoutMillis) {
+        if (answerMillis.values().stream().findFirst().orElse(UNANSWERED)
+                < clocks.getReceiptMillis(nowMillis) - timeoutMillis) {
             // The source has lost the write in a failover, a copy of this database has settled its receipt, or
             // deliveries are stopped.
             receiptTimeoutCount++;

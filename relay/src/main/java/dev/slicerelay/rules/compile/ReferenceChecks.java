@@ -125,10 +125,13 @@ final class ReferenceChecks {
                 addGeneratingColumns(table, columnIds),
                 parent.id(),
                 parent.getDisplayName(),
+                parent.getSqlName(),
                 key.parentColumnIds().stream()
                         .map(columnId -> parent.getColumn(columnId).replicated())
                         .toList(),
-                input.excluded().chooseKey(parent),
+                input.excluded().chooseKey(parent).stream()
+                        .map(columnId -> parent.getColumn(columnId).replicated())
+                        .toList(),
                 isUsedByRule(key),
                 formatTests(table, key, noParentTest, alias, isQualified),
                 isBoundedQualified == null ? null : formatTests(table, key, noParentTest, alias, isBoundedQualified),

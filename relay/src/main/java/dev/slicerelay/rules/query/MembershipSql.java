@@ -297,8 +297,8 @@ public final class MembershipSql {
             }
             boundedStepCount++;
             // Partitions repeat row ids. IS TRUE keeps the outer query from the index of all children.
-            return table + next + ".ctid = ANY (ARRAY(SELECT ctid " + table + join + " LIMIT " + MAX_CHILD_COUNT
-                    + ")) AND (" + join + ") IS TRUE";
+            return table + next + ".ctid = ANY (slicerelay.limit_rows(ARRAY(SELECT ctid " + table + join + " LIMIT "
+                    + (MAX_CHILD_COUNT + 1) + "), " + MAX_CHILD_COUNT + ")) AND (" + join + ") IS TRUE";
         }
 
         /** Visits rows by their physical ids. A row that changes meanwhile is missed, so the caller repeats a failed test. */

@@ -1,7 +1,51 @@
 -- Fails the check with the given index in its statement. See Step.
 CREATE OR REPLACE FUNCTION slicerelay.refuse_write(check_index integer) RETURNS boolean LANGUAGE plpgsql COST 10000 AS $$
 BEGIN
-    RAISE USING ERRCODE = 'SR001', MESSAGE = check_index;
+    RAISE USING ERRCODE = 'SR001', MESSAGE = check_index,
+        DETAIL = coalesce(pg_catalog.current_setting('slicerelay.omission', true), '');
+END $$;
+
+-- Returns the first rows, and makes refuse_write report that there were more. It is STABLE so that its result can drive a scan.
+CREATE OR REPLACE FUNCTION slicerelay.limit_rows(row_ids tid[], max_count integer) RETURNS tid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF pg_catalog.cardinality(row_ids) > max_count THEN
+        PERFORM pg_catalog.set_config('slicerelay.omission', 'rows omitted', true);
+    END IF;
+    RETURN row_ids[:max_count];
+END $$;
+
+-- The journal's updates and deletes of a table after a horizon, with the index of each key column in their rows. See FreedKeys.
+-- A result of NULLs stands for unknown changes: the catalog has changed, records are missing, or all tables have more than max_count.
+CREATE OR REPLACE FUNCTION slicerelay.read_later_changes(
+    horizon_epoch bigint, horizon_number bigint, parent regclass, key_names text[], max_count integer)
+RETURNS TABLE (key_fields integer[], old_bytes bytea, new_bytes bytea) LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
+DECLARE
+    earlier pg_snapshot := (SELECT snapshot FROM slicerelay.horizon WHERE epoch = horizon_epoch AND number = horizon_number);
+    leaves oid[] := ARRAY(SELECT relid::oid FROM pg_partition_tree(parent)) || parent::oid;
+BEGIN
+    RETURN QUERY
+        WITH layout AS MATERIALIZED (
+            SELECT leaf, ARRAY(
+                SELECT field::integer FROM unnest(key_names) WITH ORDINALITY key(name, key_index) JOIN (
+                    SELECT attname::text AS name, row_number() OVER (ORDER BY attnum) - 1 AS field
+                    FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND NOT attisdropped
+                ) attribute USING (name) ORDER BY key_index) AS fields
+            FROM (SELECT DISTINCT unnest(leaves)) leaves(leaf)
+        )
+        SELECT (SELECT fields FROM layout WHERE leaf = relation AND record_number <= max_count),
+            convert_to(old_row, getdatabaseencoding()), convert_to(new_row, getdatabaseencoding())
+        FROM (SELECT *, row_number() OVER () AS record_number
+            FROM slicerelay.read_batch(earlier, (SELECT pg_current_snapshot())) WHERE earlier IS NOT NULL LIMIT max_count + 1) record
+        WHERE record_number > max_count OR relation = ANY (leaves) AND (old_row IS NOT NULL OR new_row IS NULL);
+    IF NOT (slicerelay.has_markers() AND EXISTS (
+        SELECT FROM slicerelay.horizon JOIN slicerelay.catalog_state ON first_horizon = catalog_state, slicerelay.journal_state
+        WHERE epoch = horizon_epoch AND number = horizon_number AND number >= pruned_below
+            AND checksum = slicerelay.compute_checksum(relations, types, vacant_names)))
+    THEN
+        RETURN NEXT;
+    END IF;
 END $$;
 
 -- Runs writes in order, each in a subtransaction, and returns a row for each that it has attempted. See WriteRunner.
