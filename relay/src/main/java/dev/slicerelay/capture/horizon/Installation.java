@@ -157,7 +157,6 @@ public final class Installation {
         return access.isPresent();
     }
 
-    /** Returns the bindings of the installed rules, also from a schema that awaits its migration. */
     /** Returns the format version or {@link #NOT_INSTALLED}, and refuses a version that cannot be migrated. */
     public static int readVersion(Connection connection) throws SQLException {
         if (!hasSchema(connection)) {
@@ -173,6 +172,7 @@ public final class Installation {
         return version;
     }
 
+    /** Returns the bindings of the installed rules, also from a schema that awaits its migration. */
     public static Optional<String> findBindings(Connection connection) throws SQLException {
         return readVersion(connection) == NOT_INSTALLED
                 ? Optional.empty()

@@ -66,7 +66,8 @@ BEGIN
             || ') AS same%1$s', attnum), ', ') FILTER (WHERE may_be_large) AS tests,
         string_agg('same' || attnum, ' OR ') FILTER (WHERE may_be_large) AS is_partial
     INTO parts
-    FROM pg_attribute, LATERAL (SELECT attstorage IN ('x', 'e') AND attnum <> ALL (key_numbers)) large(may_be_large)
+    FROM pg_attribute, LATERAL (SELECT attstorage IN ('x', 'e') AND attnum <> ALL (key_numbers)
+        AND NOT (atttypid = ANY ('{varchar, bpchar}'::regtype[]) AND atttypmod BETWEEN 0 AND 1000)) large(may_be_large)
     WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped;
     IF parts.tests IS NULL THEN
         RETURN NULL;

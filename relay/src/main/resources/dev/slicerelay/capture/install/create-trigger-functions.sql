@@ -30,6 +30,7 @@ DECLARE
     -- transaction id, so that call must follow the assignment of the id and precede the formatting of a row.
     read_segment text := $sql$pg_catalog.int8and(coalesce(pg_catalog.pg_sequence_last_value('slicerelay.active_segment'), 0), 3)$sql$;
     -- Format argument: the values from the relation on.
+    tuple_values text := 'VALUES (pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), %1$s)';
     insert_tuple text := format($sql$
         IF pg_catalog.int8lt(segment, 2) THEN
             IF pg_catalog.int8eq(segment, 0) THEN INSERT INTO slicerelay.journal_0 %1$s;
@@ -37,13 +38,13 @@ DECLARE
             END IF;
         ELSIF pg_catalog.int8eq(segment, 2) THEN INSERT INTO slicerelay.journal_2 %1$s;
         ELSE INSERT INTO slicerelay.journal_3 %1$s;
-        END IF;$sql$, 'VALUES (pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), %1$s)');
+        END IF;$sql$, tuple_values);
     -- Each expression is initialized again in each transaction, so the usual case evaluates few.
     row_body text := format($sql$
         DECLARE
             old_image pg_catalog.text;
             new_image pg_catalog.text;
-            segment pg_catalog.int8 := %s;
+            segment pg_catalog.int8 := %1$s;
         BEGIN
             BEGIN
                 %%s
@@ -51,19 +52,21 @@ DECLARE
                 old_image := NULL;
                 new_image := NULL;
             END;
-            IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image)) OPERATOR(pg_catalog.>) 1950 THEN
-                PERFORM slicerelay.append_large_record(segment::pg_catalog.int4, TG_RELID, old_image, new_image);
-                RETURN NULL;
+            IF pg_catalog.int8eq(segment, 0) AND %2$s THEN INSERT INTO slicerelay.journal_0 %3$s;
+            ELSIF pg_catalog.int8eq(segment, 1) AND %2$s THEN INSERT INTO slicerelay.journal_1 %3$s;
+            ELSIF pg_catalog.int8eq(segment, 2) AND %2$s THEN INSERT INTO slicerelay.journal_2 %3$s;
+            ELSIF %2$s THEN INSERT INTO slicerelay.journal_3 %3$s;
+            ELSE PERFORM slicerelay.append_large_record(segment::pg_catalog.int4, TG_RELID, old_image, new_image);
             END IF;
-            %s
             RETURN NULL;
-        END $sql$, read_segment, format(insert_tuple, 'TG_RELID, old_image, new_image'));
+        END $sql$, read_segment, 'pg_catalog.int4le(greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image)), 1950)',
+        format(tuple_values, 'TG_RELID, old_image, new_image'));
     -- Format argument: the test for the settings. Beside statement triggers, the row trigger has an argument. It cannot know whether they also
     -- record its row, so it writes a question mark, which makes relays look up the key. The object id that the planner derives from OLD makes
-    -- the plan depend on the table, so that DDL replaces the query.
+    -- the plan depend on the table, so that DDL replaces the query. Planning a byte of that query costs as much as journaling three of a row.
     format_images text := $sql$
-        IF %1$s AND pg_catalog.int4eq(TG_NARGS, 0) AND (pg_catalog.int4gt(pg_catalog.int4smaller(
-            pg_catalog.pg_column_size(OLD), pg_catalog.pg_column_size(NEW)), 2000) OR pg_catalog.record_image_eq(OLD, NEW)) IS NOT TRUE
+        IF %1$s AND pg_catalog.int4eq(TG_NARGS, 0)
+            AND (pg_catalog.int4gt(pg_catalog.pg_column_size(OLD), 2000) OR pg_catalog.record_image_eq(OLD, NEW)) IS NOT TRUE
         THEN
             old_image := pg_catalog.textin(pg_catalog.record_out(OLD));
             new_image := pg_catalog.textin(pg_catalog.record_out(NEW));
@@ -75,7 +78,7 @@ DECLARE
                     AND pg_catalog.oideq(slicerelay.find_relation(CASE WHEN false THEN OLD END), TG_RELID)
                     THEN slicerelay.find_row_query(CASE WHEN false THEN OLD END) END;
             BEGIN
-                IF pair_query IS NOT NULL THEN
+                IF pg_catalog.int4gt(pg_catalog.pg_column_size(OLD), pg_catalog.int4mul(3, pg_catalog.octet_length(pair_query))) THEN
                     EXECUTE pair_query INTO old_image, new_image USING OLD, NEW;
                 ELSE
                     old_image := slicerelay.format_row(OLD);
