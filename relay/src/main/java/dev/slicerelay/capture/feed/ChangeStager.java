@@ -121,7 +121,14 @@ final class ChangeStager implements AutoCloseable {
                 LeafRelation relation = action.getKey();
                 switch (action.getValue()) {
                     case LeafAction.Discard _ -> discarded.add(relation);
-                    case LeafAction.Copy _ when target.isKnownEmpty(relation) -> discarded.add(relation);
+                    case LeafAction.Copy _
+                    when target.isKnownEmpty(relation) -> {
+                        // A sink searches the whole table for the rows of a discarded partition.
+                        if (previous != SchemaDiff.ABSENT
+                                && end.getTable(previous).fingerprint().leaves().containsKey(relation.id())) {
+                            discarded.add(relation);
+                        }
+                    }
                     case LeafAction.Copy(String reason) -> reads.requireCopy(relation, reason);
                     case LeafAction.Decode(RecordLayouts layouts) -> decoded.put(relation, layouts);
                     case LeafAction.DecodeIfMoved(RecordLayouts layouts) -> {

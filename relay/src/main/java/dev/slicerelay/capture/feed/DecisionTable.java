@@ -26,12 +26,23 @@ final class DecisionTable {
     private final TableState after;
     private final TableDiff diff;
     private final boolean hasAlteredType;
+    private final boolean hasSameDefinition;
 
     private DecisionTable(TableState before, TableState after) {
         this.before = before;
         this.after = after;
         diff = TableDiff.between(before.table(), after.table());
         hasAlteredType = before.fingerprint().hasAlteredType(after.fingerprint().typeVersions());
+        hasSameDefinition = !hasAlteredType && before.table().equals(after.table());
+    }
+
+    /** Returns whether the table has at most gained partitions. */
+    static boolean keepsEveryLeaf(TableState before, TableState after) {
+        return new DecisionTable(before, after).hasSameDefinition
+                && after.fingerprint()
+                        .leaves()
+                        .entrySet()
+                        .containsAll(before.fingerprint().leaves().entrySet());
     }
 
     /** Returns the action for each former and present leaf of the table that has the index {@code table} in the later state. */
@@ -55,7 +66,8 @@ final class DecisionTable {
     private LeafAction chooseAction(long leafId) {
         Leaf oldLeaf = Objects.requireNonNull(before.fingerprint().leaves().get(leafId));
         Leaf newLeaf = Objects.requireNonNull(after.fingerprint().leaves().get(leafId));
-        Optional<String> copyReason = findCopyReason(oldLeaf, newLeaf);
+        Optional<String> copyReason =
+                hasSameDefinition && oldLeaf.equals(newLeaf) ? Optional.empty() : findCopyReason(oldLeaf, newLeaf);
         if (copyReason.isPresent()) {
             return new LeafAction.Copy(copyReason.get());
         }

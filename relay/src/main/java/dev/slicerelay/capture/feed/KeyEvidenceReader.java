@@ -106,6 +106,9 @@ final class KeyEvidenceReader {
     }
 
     private void addTable(int table, TableState before, TableState after) {
+        if (DecisionTable.keepsEveryLeaf(before, after)) {
+            return;
+        }
         Set<Integer> rewrittenKeyIds = findRewrittenKeyIds(before, after);
         boolean mayChangeKeyValues = !rewrittenKeyIds.isEmpty()
                 || KeyFormat.forTable(before.table()).computeHash()

@@ -32,12 +32,17 @@ WITH RECURSIVE root AS (
                 t.oid || '/' || t.xmin) ORDER BY tgname) FILTER (WHERE tgfoid = ANY (row_ids)) AS row_versions
         FROM pg_trigger t WHERE tgrelid = c.oid AND tgfoid = ANY (row_ids || statement_ids)
     ) triggers
+), attribute AS MATERIALIZED (
+    SELECT * FROM leaf, LATERAL (
+        SELECT xmin::text::bigint AS version, attnum, attname, attgenerated, attmissingval FROM pg_attribute WHERE attrelid = id AND attnum > 0 OFFSET 0
+    ) a
+), root_column AS MATERIALIZED (
+    SELECT root_id, name AS attname, number, base_type.* FROM domain_base JOIN base_type ON base_id = domain_base.type_id
 )
-SELECT leaf.root_id, id, relfilenode, trigger_version, relnatts, attnum, number, base_type.type_id, a.xmin::text::bigint AS version,
+SELECT root_id, id, relfilenode, trigger_version, relnatts, attnum, number, type_id, version,
     CASE WHEN uses_writer_settings AND NOT has_fixed_text THEN 'WRITER_DEPENDENT' ELSE text_form END AS text_form,
     CASE attgenerated WHEN 'v' THEN (SELECT oid FROM pg_attrdef WHERE adrelid = id AND adnum = attnum) END AS expression_id,
     -- No initial value is as long as this prefix.
     left(array_to_string(attmissingval, ''), 1001) AS missing_value
-FROM leaf JOIN pg_attribute a ON attrelid = id AND attnum > 0
-JOIN domain_base ON domain_base.root_id = leaf.root_id AND name = attname JOIN base_type ON base_id = domain_base.type_id
+FROM attribute JOIN root_column USING (root_id, attname)
 ORDER BY id, attnum

@@ -9,8 +9,10 @@ WITH RECURSIVE reached(id) AS (
         UNION ALL SELECT inhrelid FROM pg_class JOIN pg_inherits ON inhparent = oid WHERE oid = reached.id AND relkind = 'p'
     ) next(id)
 ), referencing_column AS MATERIALIZED (
+    -- A referenced column outside the primary key has another unique index, which most partitions lack.
     SELECT DISTINCT conrelid AS table_id, unnest(conkey) AS number FROM pg_constraint
-    WHERE conrelid = ANY (ARRAY(SELECT id FROM reached)) AND contype = 'f'
+    WHERE contype = 'f' AND conrelid = ANY (ARRAY(
+        SELECT indrelid FROM pg_index WHERE indrelid = ANY (ARRAY(SELECT id FROM reached)) AND indisunique AND NOT indisprimary))
 )
 SELECT id FROM reached
 -- FollowedKeys withholds a new referencing column only if no table references it in turn.

@@ -1,11 +1,14 @@
--- Those of the given relations that a rules file could name, with the root of each partition tree.
-WITH RECURSIVE tree(id, root_id) AS (
-    SELECT oid, oid FROM pg_class WHERE oid = ANY (?::bigint[]::oid[]) AND relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
+-- Those of the given relations, which include their partitions, that a rules file could name, with the root of each partition tree.
+-- OFFSET 0 forces index lookups, so that the time does not depend on the rest of the catalog.
+WITH RECURSIVE relation AS MATERIALIZED (
+    SELECT c.* FROM (SELECT DISTINCT unnest(?::bigint[]::oid[])) input(id), LATERAL (
+        SELECT oid, relname, relnamespace, relkind, relispartition, relpersistence, relowner, relrowsecurity FROM pg_class WHERE oid = id OFFSET 0
+    ) c
+), tree(id, root_id, kind) AS (
+    SELECT oid, oid, relkind FROM relation WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
     UNION ALL
-    SELECT i.inhrelid, tree.root_id
-    FROM tree
-    JOIN pg_inherits i ON i.inhparent = tree.id
-    JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
+    SELECT inhrelid, root_id, (SELECT relkind FROM pg_class WHERE oid = inhrelid)
+    FROM tree, LATERAL (SELECT inhrelid FROM pg_inherits WHERE inhparent = id OFFSET 0) child WHERE kind = 'p'
 )
 SELECT tree.id, tree.root_id, n.nspname, c.relname,
        c.relkind IN ('v', 'm') AS is_view,
@@ -14,8 +17,8 @@ SELECT tree.id, tree.root_id, n.nspname, c.relname,
        c.relispartition AND c.oid IN (SELECT confrelid FROM pg_constraint WHERE contype = 'f' AND conparentid = 0) AS is_referenced_partition,
        c.relpersistence = 'u' AS unlogged,
        -- Only its own session sees the rows of a temporary child.
-       c.relkind = 'r' AND c.oid IN (
-           SELECT inhparent FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid AND child.relpersistence <> 't'
+       c.relkind = 'r' AND NOT c.relispartition AND EXISTS (
+           SELECT FROM pg_inherits WHERE inhparent = c.oid AND (SELECT relpersistence <> 't' FROM pg_class WHERE oid = inhrelid) OFFSET 0
        ) AS inherited,
        -- The column conperiod exists from PostgreSQL 18.
        EXISTS (
@@ -29,7 +32,7 @@ SELECT tree.id, tree.root_id, n.nspname, c.relname,
        ) AS owned,
        c.relrowsecurity AND NOT c.relispartition AND row_security_active(c.oid) AS row_security
 FROM tree
-JOIN pg_class c ON c.oid = tree.id
+JOIN relation c ON c.oid = tree.id
 JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE n.nspname <> 'information_schema' AND n.nspname !~ '^pg_' AND (n.nspname <> 'slicerelay' OR c.relname = 'receipt')
 ORDER BY n.nspname, c.relname

@@ -86,7 +86,7 @@ class CatalogChangeTest {
 
         feed.resumeFeed();
 
-        feed.assertCopies(PARTITION);
+        feed.assertCopies();
         // A read would have skipped these horizons.
         assertThat(feed.sink.getCommits()).map(RecordingSink.Commit::position).contains(created, filled);
     }
@@ -270,7 +270,7 @@ class CatalogChangeTest {
     void rereadsCandidateKeysOnlyInTheirOwnPartition() {
         assertChange("""
                 CREATE TABLE sale_2 (note text, id integer NOT NULL);
-                ALTER TABLE sale ATTACH PARTITION sale_2 FOR VALUES FROM (20) TO (30)""", PARTITION);
+                ALTER TABLE sale ATTACH PARTITION sale_2 FOR VALUES FROM (20) TO (30)""");
         assertChange("INSERT INTO sale VALUES (21, '11'); ALTER TABLE sale DROP note, ADD count integer");
         assertThat(feed.getRows("sale")).hasSize(4);
     }
