@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Follows the manual's upgrade and rollback with the previous release's program, one node at a time. */
 class RollingUpgradeTest {
@@ -169,6 +171,26 @@ class RollingUpgradeTest {
 
         checkRemovalPause(office, "DELETE FROM account WHERE id >= 48000", "60000 of 100000 rows from table account");
         checkRemovalPause(office, "DROP TABLE unit CASCADE", "2 of 2 rows from table unit");
+    }
+
+    @ParameterizedTest
+    @EnumSource(DatabaseKind.class)
+    void officeOfThePreviousReleaseGetsItsOutboxWhenItIsUpgraded(DatabaseKind kind) {
+        fleet.runInit(CURRENT, RULES + "writes: [{table: sale, insert: true}]").requireSuccess();
+        fleet.startRelay(CURRENT);
+        OfficeProcess office = startOffice(PREVIOUS, "1", kind);
+        waitForOffices(CURRENT, List.of(office));
+        fleet.restartNode(office, CURRENT);
+        source.execute(WRITE_SALES);
+        waitForOffices(CURRENT, List.of(office));
+
+        office.getDatabase().execute("""
+                INSERT INTO slicerelay_outbox (operations) VALUES ('[{"insert": "sale", "values": {"amount": 777}}]')""");
+
+        await().atMost(ClusterFixture.TIMEOUT)
+                .untilAsserted(() -> assertThat(office.getDatabase().queryRows("SELECT state FROM slicerelay_outbox"))
+                        .containsExactly("applied"));
+        assertThat(source.queryRows("SELECT branch_id FROM sale WHERE amount = 777")).containsExactly("1");
     }
 
     @Test
