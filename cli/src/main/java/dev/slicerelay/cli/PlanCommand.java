@@ -10,6 +10,7 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.catalog.TableSize;
 import dev.slicerelay.rules.plan.Planner;
 import dev.slicerelay.rules.plan.RulesPlan;
+import dev.slicerelay.rules.compile.ReferenceSuggester.Suggestion;
 import dev.slicerelay.rules.syntax.RulesFile;
 import dev.slicerelay.source.Source;
 import java.nio.file.Path;
@@ -136,7 +137,7 @@ final class PlanCommand extends SourceCommand {
                 "To tables that offices would receive",
                 "Between other tables");
         Map<Integer, StringBuilder> groups = new TreeMap<>();
-        for (RulesPlan.Suggestion suggestion : plan.suggestions()) {
+        for (Suggestion suggestion : plan.suggestions()) {
             int group = reached.contains(suggestion.table()) ? 0 : reached.contains(suggestion.parent()) ? 1 : 2;
             groups.computeIfAbsent(group, _ -> new StringBuilder("  # " + headings.get(group) + "\n"))
                     .append("  " + suggestion.entry() + "\n");

@@ -8,7 +8,6 @@ import dev.slicerelay.rules.catalog.KeyCompatibility;
 import dev.slicerelay.rules.catalog.SourceColumn;
 import dev.slicerelay.rules.catalog.SourceTable;
 import dev.slicerelay.rules.compile.Identities.TableColumn;
-import dev.slicerelay.rules.plan.RulesPlan.Suggestion;
 import dev.slicerelay.rules.syntax.EntryText;
 import dev.slicerelay.rules.syntax.Name;
 import dev.slicerelay.rules.syntax.RulesFile;
@@ -45,6 +44,9 @@ public final class ReferenceSuggester {
     private final Map<String, List<SourceTable>> tablesByKeyName = new HashMap<>();
 
     private final Map<String, Integer> tableCountsByFirstWord = new HashMap<>();
+
+    /** A likely reference. {@code entry} is a line for {@code references}. */
+    public record Suggestion(String table, String parent, String entry) {}
 
     /** Reads the distinct values of a column. */
     @FunctionalInterface

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules.plan;
 
+import dev.slicerelay.rules.compile.ReferenceSuggester.Suggestion;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -34,9 +35,6 @@ public record RulesPlan(
             long tableCount,
             long removedByUnfollowing,
             long removedByExclusion) {}
-
-    /** A likely reference. {@code entry} is a line for {@code references}. */
-    public record Suggestion(String table, String parent, String entry) {}
 
     /**
      * A replicated table.

@@ -6,7 +6,7 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.compile.RulesFixture;
 import dev.slicerelay.rules.plan.RulesPlan.ReferenceCost;
 import dev.slicerelay.rules.plan.RulesPlan.RowCounts;
-import dev.slicerelay.rules.plan.RulesPlan.Suggestion;
+import dev.slicerelay.rules.compile.ReferenceSuggester.Suggestion;
 import dev.slicerelay.rules.query.SliceQuery;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
