@@ -43,6 +43,7 @@ public record EdgeStatus(
         long officeCount,
         long rowCount,
         long memoryBytes,
+        long deliveredRowsPerSecond,
         boolean lacksRevocations,
         boolean lacksPauses,
         List<String> refusedOffices,
@@ -109,6 +110,7 @@ public record EdgeStatus(
                 status.officeCount(),
                 status.rowCount(),
                 status.memoryBytes(),
+                status.deliveredRowsPerSecond(),
                 lacked.stream().anyMatch(restriction -> !restriction.isPause),
                 lacked.stream().anyMatch(Restriction::isPause),
                 row.up()
@@ -172,6 +174,7 @@ public record EdgeStatus(
                 officeCount,
                 rowCount,
                 memoryBytes,
+                deliveredRowsPerSecond,
                 lacksRevocations,
                 lacksPauses,
                 refusedOffices,

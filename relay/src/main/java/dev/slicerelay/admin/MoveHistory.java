@@ -191,8 +191,9 @@ public final class MoveHistory {
 
     private static String describeWait(OfficeStatus device) {
         String state = device.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
-        if (!device.pauseReason().isEmpty() || !device.error().isEmpty()) {
-            return state + ": " + (device.pauseReason().isEmpty() ? device.error() : device.pauseReason());
+        String cause = device.pauseReason().isEmpty() ? device.error() : device.pauseReason();
+        if (!cause.isEmpty()) {
+            return cause.startsWith(state) ? cause : state + ": " + cause;
         } else if (!device.connected() || device.expectedRowCount() < ApplyReport.MIN_ROW_COUNT) {
             return device.state() == OfficeStatus.State.LIVE ? "connected" : state;
         }

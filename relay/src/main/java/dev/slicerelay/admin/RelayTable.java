@@ -13,12 +13,14 @@ final class RelayTable {
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final DeliveryStatistics statistics;
+    private final RateWindow changeRate = new RateWindow();
+    private final RateWindow deliveryRate = new RateWindow();
     private @Nullable StoredRelay storedRelay;
 
     /** When the relay last was not ready, or had no connection to the source. */
     private long unavailableNanos;
 
-    private record StoredRelay(RelayReport report, long deliveredRowCount, long nanos) {}
+    private record StoredRelay(RelayReport report, long nanos) {}
 
     RelayTable(DeliveryStatistics statistics) {
         this.statistics = statistics;
@@ -41,7 +43,8 @@ final class RelayTable {
             boolean running)
             throws SQLException, IOException {
         long nanos = System.nanoTime();
-        long deliveredRowCount = statistics.getRowCount();
+        long changesPerSecond = changeRate.recordCount(state.changeCount(), nanos);
+        long rowsPerSecond = deliveryRate.recordCount(statistics.getRowCount(), nanos);
         if (storedRelay == null || !state.ready()) {
             unavailableNanos = nanos;
         }
@@ -50,13 +53,7 @@ final class RelayTable {
         if (storedRelay != null && running) {
             RelayOperations.RelayState storedState = storedRelay.report().state();
             long elapsedNanos = nanos - storedRelay.nanos();
-            report = new RelayReport(
-                    state,
-                    lagMillis,
-                    Math.round((state.changeCount() - storedState.changeCount()) * 1e9 / elapsedNanos),
-                    Math.round((deliveredRowCount - storedRelay.deliveredRowCount()) * 1e9 / elapsedNanos),
-                    warnings,
-                    recentlyReady);
+            report = new RelayReport(state, lagMillis, changesPerSecond, rowsPerSecond, warnings, recentlyReady);
             boolean reachedHorizon = storedState.position().horizon() < awaitedHorizon
                     && awaitedHorizon <= state.position().horizon();
             long intervalNanos = report.equals(storedRelay.report()) ? IDLE_INTERVAL_NANOS : PROGRESS_INTERVAL_NANOS;
@@ -65,6 +62,6 @@ final class RelayTable {
             }
         }
         store.storeRelay(report, running);
-        storedRelay = new StoredRelay(report, deliveredRowCount, nanos);
+        storedRelay = new StoredRelay(report, nanos);
     }
 }

@@ -1,5 +1,6 @@
 package dev.slicerelay.console;
 
+import dev.slicerelay.admin.EdgeStatus;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayStatus;
@@ -66,8 +67,11 @@ final class FleetMonitor implements AutoCloseable {
                             .max()
                             .orElse(0),
                     fleet.relays().stream()
-                            .mapToLong(RelayStatus::deliveredRowsPerSecond)
-                            .sum());
+                                    .mapToLong(RelayStatus::deliveredRowsPerSecond)
+                                    .sum()
+                            + fleet.edges().stream()
+                                    .mapToLong(EdgeStatus::deliveredRowsPerSecond)
+                                    .sum());
         }
     }
 

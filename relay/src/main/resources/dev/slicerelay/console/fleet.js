@@ -34,7 +34,7 @@ const RELAY_COLUMNS = [
 const EDGE_COLUMNS = [
   ['Edge', (edge) => edge.address],
   ['Scope', (edge) => (edge.region === null ? `office ${edge.office}` : `region ${edge.region}`)],
-  ...RELAY_COLUMNS.filter(([title]) => ['State', 'Version', 'Lag', 'Offices', 'Rows'].includes(title)),
+  ...RELAY_COLUMNS.filter(([title]) => !['Relay', 'Horizon', 'Detail'].includes(title)),
   ['Parent', (edge) => edge.parent],
   ['Detail', describeEdge],
 ];
@@ -84,7 +84,7 @@ function renderFigures({ status: { summary, source, relays }, totals }) {
     createFigure(
       'Worst lag',
       formatMillis(summary.worstLagMillis),
-      `${formatMillis(totals.runningLagMillis)} among running offices`,
+      `running: ${formatMillis(totals.runningLagMillis)}`,
       getLagSeverity(summary.worstLagMillis),
     ),
     createFigure(
@@ -107,7 +107,7 @@ function renderFigures({ status: { summary, source, relays }, totals }) {
     ),
     createFigure('Journal', formatBytes(source.journalBytes), `age ${formatMillis(source.journalAgeMillis)}`),
     createFigure(
-      'Oldest open transaction',
+      'Oldest transaction',
       oldest ? formatMillis(oldest.ageMillis) : 'none',
       oldest ? describeTransaction(oldest) : 'at the source',
     ),

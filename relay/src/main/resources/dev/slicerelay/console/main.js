@@ -46,7 +46,7 @@ function createPauseMessage({ pausedCount }) {
   return createElement(
     'p',
     { class: 'message warning' },
-    `Deliveries to ${formatCount(pausedCount, 'office')} are paused. To continue, run: slicerelay resume`,
+    `Deliveries to ${formatCount(pausedCount, 'office')} are paused. To continue them, run: slicerelay resume --all`,
   );
 }
 

@@ -51,7 +51,7 @@ function createMove(move, index, isSignedIn) {
     createElement(
       'summary',
       {},
-      `${new Date(move.committedAt).toLocaleString('en-GB')} `,
+      `${new Date(move.committedAt).toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'medium' })} `,
       createOutcome(move),
       ` ${formatCount(move.gainedCount, 'office')} gained, ${formatNumber(move.lostCount)} lost `,
       createElement('span', { class: 'muted' }, tables),

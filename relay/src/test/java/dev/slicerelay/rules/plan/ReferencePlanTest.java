@@ -3,10 +3,10 @@ package dev.slicerelay.rules.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.compile.ReferenceSuggester.Suggestion;
 import dev.slicerelay.rules.compile.RulesFixture;
 import dev.slicerelay.rules.plan.RulesPlan.ReferenceCost;
 import dev.slicerelay.rules.plan.RulesPlan.RowCounts;
-import dev.slicerelay.rules.compile.ReferenceSuggester.Suggestion;
 import dev.slicerelay.rules.query.SliceQuery;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

@@ -190,7 +190,8 @@ class RollingUpgradeTest {
         await().atMost(ClusterFixture.TIMEOUT)
                 .untilAsserted(() -> assertThat(office.getDatabase().queryRows("SELECT state FROM slicerelay_outbox"))
                         .containsExactly("applied"));
-        assertThat(source.queryRows("SELECT branch_id FROM sale WHERE amount = 777")).containsExactly("1");
+        assertThat(source.queryRows("SELECT branch_id FROM sale WHERE amount = 777"))
+                .containsExactly("1");
     }
 
     @Test
