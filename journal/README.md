@@ -61,6 +61,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Live deliveries to thousands of offices](many-sessions.md)
 - [Two releases on one protocol](protocol-versions.md)
 - [Pacing large transfers by the uplink's queueing delay](uplink-pacing.md)
+- [Fewer bytes for a move](wire-encoding.md)
 - [Warming up a relay](warm-up.md)
 - [Continuing a transfer on any relay](transfer-progress.md)
 

@@ -40,6 +40,9 @@ At 400 million rows the parent then took 0.6 to 0.7 s and the edge 1.3 s, once w
 
 Live deliveries read no store, and no later batch can arrive meanwhile. So the lock delays only loads, catch-ups, audits and admissions, for at most 6 s.
 
+The parent converted the next 65,536 entries only when it had queued the last, so its time and the link's added up. It now runs ahead by what the edge has processed in its last four
+polls, up to 4 MiB. A fixed amount would make a pause wait half a minute on a link of 1 Mbit/s. `EdgeBenchmark` has no link, so it cannot show the gain.
+
 ## A catch-up across a move
 
 On real machines it never ended. The membership log has an entry for each office, each of which selects from one shared group of rows. The catch-up

@@ -61,3 +61,17 @@ take 0.75 s of that relay's network, by calculation. On a slow link the office l
 Every office opened a TLS connection to each other relay every 10 to 20 s: 200 handshakes a second on `fleet`. It now keeps those
 connections, so a probe is one short record each way, and a relay of three has 1,000 more idle connections. A hint outside TLS would have
 needed none, but would have been the only unencrypted message.
+
+## Resuming 200 transfers at once
+
+On the full fleet, the uplink went down for 25 s just after a move had begun. The gainers then needed 50 to 90 s. A resumed transfer looked up the key of every row under its own lock, encoded the
+rows from their images, and ended with a catch-up that scanned the office's slice on one of three threads.
+
+It now checks a chunk's rows by id under one lock, and gathers the current ones from the shared columns. The catch-up takes its candidates from the batches in memory, while they reach back to the plan.
+
+| CPU for a transfer of 535,000 rows, after 360,000 later changes; 30 million rows; three groups of eight offices | Before | After |
+|---|---|---|
+| Filtering and encoding | 825, 695, 632 ms | 369, 292, 197 ms |
+| The catch-up, whose scan grows with the store | 65, 47, 92 ms | 25, 17, 15 ms |
+
+Planning again from the office's position was not built. Each office would reach another head, so no chunk would be shared either, and a slow link would lose its bytes.

@@ -107,3 +107,18 @@ A real queue was then answered after 0.4 s instead of 0.05.
 | Warnings; the first ones of the left column were timeouts of new connections | 214 | 59 |
 
 The long tail of one move in six is still there, and its cause is open. The other offices' p99 was 0.7–1.5 s with commit f257eab8 on other machines, which logged no warning.
+
+## A window that cannot grow
+
+The slow relay of that tail sent 11 MB/s although the uplink was empty, and an empty queue doubles the window. So the relay must have measured a delay that was no queue.
+Those runs added the 40 ms to running machines, and a connection's base round trip is its minimum over five to ten minutes. With a base of 1 ms, every ping is 40 ms late, and only the rule by the transfers' own rate lets
+the window grow. For two transfers of 5.5 MB/s that rule gave 2.8, which rounds down to 2. **A relay that one pause had pushed to two transfers stayed there, at 11 MB/s.** From three it recovered.
+
+This explains the rate and the rarity, but no trace of such a move exists, and it is not known for each run when the delay was added. A backup line causes the same change of route.
+
+| Change | Effect in the model |
+|---|---|
+| That rule adds one transfer, as the other does | The window leaves the fixed point within a second. |
+| The lower quartile of the last 128 delays without transfers counts as base | The cause itself ends after some seconds without transfers. A shorter history would take the queue of a relay that started a second earlier for the base. |
+
+The added transfer does not restore a relay's share while the others keep the uplink full: after 4 s it had 5 of 45 transfers. That costs no time, since it takes the whole uplink once they end.

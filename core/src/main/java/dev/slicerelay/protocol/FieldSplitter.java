@@ -4,6 +4,7 @@ import static dev.slicerelay.protocol.StringFields.LONG_VIEW;
 
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.protocol.StringFields.Kind;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 
@@ -100,10 +101,9 @@ final class FieldSplitter {
         int length = fieldEnds[0] - starts[0];
         for (int index = 1; index < valueCount && length > 0; index++) {
             int maxLength = Math.min(length, fieldEnds[index] - starts[index]);
-            length = 0;
-            while (length < maxLength && bytes[starts[index] + length] == bytes[starts[0] + length]) {
-                length++;
-            }
+            int mismatch = Arrays.mismatch(
+                    bytes, starts[0], starts[0] + maxLength, bytes, starts[index], starts[index] + maxLength);
+            length = mismatch < 0 ? maxLength : mismatch;
         }
         return length;
     }

@@ -7,6 +7,7 @@ import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RecentChanges;
+import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Capability;
@@ -192,7 +193,7 @@ final class DeliveryLoop {
         if (isReconciliationRequired() && !canRepairSeparately()) {
             beginWork(createReconciliation());
         } else if (!tryBeginRepair() && pacer.getPollDelayNanos(nowNanos) == 0) {
-            isAwaitingThread = isAwaitingThread || !link.tryStartWork(this::onThreadAvailable);
+            isAwaitingThread = isAwaitingThread || !link.tryStartWork(cursor.horizon(), this::onThreadAvailable);
             if (isAwaitingThread) {
                 return;
             }
@@ -355,8 +356,7 @@ final class DeliveryLoop {
         Position start = cursor;
         DeliveryPlanner planner = slice.getPlanner();
         int inlineEntryCount = services.options().inlineEntryCount();
-        RecentChanges changes = slice.getLedger()
-                .findRecentChanges(start.horizon(), slot, slice.getSchema().firstHorizon(), inlineEntryCount);
+        RecentChanges changes = findChanges(inlineEntryCount);
         if (changes == null
                 || !changes.isMergeable()
                 || offeredProgress != null
@@ -381,6 +381,15 @@ final class DeliveryLoop {
         } else {
             deliverInline(changes, nowNanos);
         }
+    }
+
+    private @Nullable RecentChanges findChanges(int largeEntryCount) {
+        long minEndHorizon = slice.getSchema().firstHorizon();
+        if (!link.isOverloaded()) {
+            return slice.getLedger().findRecentChanges(cursor.horizon(), slot, minEndHorizon, largeEntryCount);
+        }
+        BatchWindow.Pin pin = slice.getLedger().pinHorizon(cursor.horizon());
+        return pin == null ? null : RecentChanges.limitToInterval(pin, slot, minEndHorizon, largeEntryCount);
     }
 
     private void deliverInline(RecentChanges changes, long nowNanos) {

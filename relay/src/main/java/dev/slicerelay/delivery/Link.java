@@ -31,11 +31,16 @@ public interface Link extends Executor {
     void schedule(Runnable task, long delayNanos);
 
     /**
-     * Returns whether the owning thread has time to plan and encode a delivery now. If not, it runs {@code retry} when it has, after those of
-     * the links that asked earlier.
+     * Returns whether the owning thread has time to plan and encode a delivery that starts at {@code horizon}. If not, it runs {@code retry}
+     * when it has, after those of earlier horizons.
      */
-    default boolean tryStartWork(Runnable retry) {
+    default boolean tryStartWork(long horizon, Runnable retry) {
         return true;
+    }
+
+    /** Returns whether deliveries have been waiting for the owning thread for a second. */
+    default boolean isOverloaded() {
+        return false;
     }
 
     /** Flushes what can be sent promptly and closes the connection. */

@@ -98,13 +98,22 @@ final class ChannelLink implements Link {
     }
 
     @Override
-    public boolean tryStartWork(Runnable retry) {
+    public boolean tryStartWork(long horizon, Runnable retry) {
+        return getWorkQueue().tryStartWork(horizon, () -> runTask(retry));
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return getWorkQueue().isOverloaded();
+    }
+
+    private WorkQueue getWorkQueue() {
         if (WORK_QUEUES.get() == null) {
             EventLoop loop = channel.eventLoop();
             WORK_QUEUES.set(new WorkQueue(
                     System::nanoTime, (task, delayNanos) -> loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS)));
         }
-        return WORK_QUEUES.get().tryStartWork(() -> runTask(retry));
+        return WORK_QUEUES.get();
     }
 
     @Override

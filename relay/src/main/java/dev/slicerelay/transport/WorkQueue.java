@@ -1,7 +1,8 @@
 package dev.slicerelay.transport;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -14,12 +15,18 @@ import java.util.function.ObjLongConsumer;
 final class WorkQueue {
     static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
+    static final long OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final LongSupplier nanoClock;
     private final ObjLongConsumer<Runnable> timer;
-    private final Queue<Runnable> retries = new ArrayDeque<>();
+    private final Queue<Retry> retries =
+            new PriorityQueue<>(Comparator.comparingLong(Retry::horizon).thenComparingLong(Retry::requestNanos));
     private boolean hasTimer;
     private long sliceEndNanos;
     private boolean isRetrying;
+    private long backlogStartNanos;
+
+    private record Retry(long horizon, long requestNanos, Runnable task) {}
 
     /** {@code timer} runs a task after a delay in nanoseconds, and after the loop's pending I/O. */
     WorkQueue(LongSupplier nanoClock, ObjLongConsumer<Runnable> timer) {
@@ -28,7 +35,7 @@ final class WorkQueue {
     }
 
     /** See {@link dev.slicerelay.delivery.Link#tryStartWork}. {@code retry} must not throw. */
-    boolean tryStartWork(Runnable retry) {
+    boolean tryStartWork(long horizon, Runnable retry) {
         if (isRetrying) {
             return true;
         }
@@ -41,15 +48,20 @@ final class WorkQueue {
         if (retries.isEmpty() && nowNanos - sliceEndNanos < 0) {
             return true;
         }
-        retries.add(retry);
+        backlogStartNanos = retries.isEmpty() ? nowNanos : backlogStartNanos;
+        retries.add(new Retry(horizon, nowNanos, retry));
         return false;
+    }
+
+    boolean isOverloaded() {
+        return !retries.isEmpty() && nanoClock.getAsLong() - backlogStartNanos >= OVERLOAD_NANOS;
     }
 
     private void runRetries() {
         long endNanos = nanoClock.getAsLong() + SLICE_NANOS;
         isRetrying = true;
         while (!retries.isEmpty() && nanoClock.getAsLong() - endNanos < 0) {
-            retries.remove().run();
+            retries.remove().task().run();
         }
         isRetrying = false;
         hasTimer = !retries.isEmpty();

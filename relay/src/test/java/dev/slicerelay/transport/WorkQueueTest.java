@@ -42,8 +42,23 @@ class WorkQueueTest {
         assertThat(servedLinks).containsExactly(0, 1);
     }
 
+    @Test
+    void servesTheEarliestHorizonFirstAndReportsALastingBacklog() {
+        IntStream.of(20, 21, 22, 23, 9, 8, 7, 6, 5).forEach(this::requestWork);
+        assertThat(queue.isOverloaded()).isFalse();
+        nowNanos += WorkQueue.OVERLOAD_NANOS;
+
+        timers.remove().run();
+        assertThat(queue.isOverloaded()).isTrue();
+        timers.remove().run();
+
+        assertThat(servedLinks).endsWith(5, 6, 7, 8, 9);
+        assertThat(queue.isOverloaded()).isFalse();
+    }
+
+    /** The link's number is also its horizon. */
     private void requestWork(int link) {
-        if (queue.tryStartWork(() -> requestWork(link))) {
+        if (queue.tryStartWork(link, () -> requestWork(link))) {
             servedLinks.add(link);
             nowNanos += WORK_NANOS;
         }

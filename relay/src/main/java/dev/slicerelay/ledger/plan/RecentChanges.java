@@ -16,6 +16,9 @@ import java.util.function.IntUnaryOperator;
 /** The batches after an office's cursor, pinned until closed. */
 public final class RecentChanges implements AutoCloseable {
 
+    /** The decoded rows of a few such intervals fit the cache of the {@link LivePlanner}. */
+    static final int INTERVAL_ENTRY_COUNT = 1 << 15;
+
     private final BatchWindow.Pin pin;
     private final int slot;
     private final List<Batch> batches = new ArrayList<>();
@@ -53,6 +56,33 @@ public final class RecentChanges implements AutoCloseable {
             last = batch;
         }
         end = last.getPosition();
+    }
+
+    /**
+     * Ends a range that is longer than {@link #INTERVAL_ENTRY_COUNT} entries with the batch that reaches the next multiple of that. The
+     * offices of an overloaded relay then take the same batches at the same time, and share the work on them. Otherwise a row would cost
+     * more the further the relay is behind, and it would never catch up (journal/many-sessions.md).
+     */
+    public static RecentChanges limitToInterval(
+            BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
+        Batch start = pin.skipUnaffectedBatches(slot, Long.MAX_VALUE);
+        long startSequence = getEndSequence(start);
+        Batch end = null;
+        for (Batch batch = start.getNext(); batch != null; batch = batch.getNext()) {
+            if (end == null
+                    && batch.getPosition().horizon() >= minEndHorizon
+                    && getEndSequence(batch) / INTERVAL_ENTRY_COUNT > startSequence / INTERVAL_ENTRY_COUNT) {
+                end = batch;
+            }
+            if (end != null && getEndSequence(batch) - startSequence > INTERVAL_ENTRY_COUNT) {
+                return new RecentChanges(pin, slot, end.getPosition().horizon());
+            }
+        }
+        return new RecentChanges(pin, slot, minEndHorizon, largeEntryCount);
+    }
+
+    private static long getEndSequence(Batch batch) {
+        return batch.getFirstSequence() + batch.getChanges().size();
     }
 
     /**
