@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.sqlite.storage;
 import java.io.IOException;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +19,8 @@ final class CheckpointLock {
     /** Only an office's own process sets this. In an embedding one, a release would also unlock the application's running checkpoint. */
     static final String ENABLING_PROPERTY = "slicerelay.reservesCheckpoints";
 
-    /** An office without a relay does not watch its WAL, which local writers would then grow without limit. */
-    private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** A renewal may shorten a lease. */
+    private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointLock.class);
 
@@ -47,10 +48,10 @@ final class CheckpointLock {
         }
     }
 
-    /** Like {@link #tryAcquireLock}, but the lock expires unless this call is repeated within {@link #LEASE_NANOS}. */
-    synchronized void tryAcquireLease() {
+    /** Like {@link #tryAcquireLock}, but the lock expires unless this call is repeated within {@code duration}. */
+    synchronized void tryAcquireLease(Duration duration) {
         tryAcquireLock();
-        leaseEndNanos = OptionalLong.of(System.nanoTime() + LEASE_NANOS);
+        leaseEndNanos = OptionalLong.of(System.nanoTime() + duration.toNanos());
         if (!isExpiryScheduled) {
             checkExpiry();
         }
@@ -64,7 +65,8 @@ final class CheckpointLock {
         long remainingNanos = leaseEndNanos.getAsLong() - System.nanoTime();
         if (remainingNanos > 0) {
             isExpiryScheduled = true;
-            CompletableFuture.delayedExecutor(remainingNanos, TimeUnit.NANOSECONDS, Runnable::run)
+            CompletableFuture.delayedExecutor(
+                            Math.min(remainingNanos, MAX_CHECK_INTERVAL_NANOS), TimeUnit.NANOSECONDS, Runnable::run)
                     .execute(this::checkExpiry);
         } else {
             releaseLock();

@@ -42,6 +42,12 @@ public final class WalCheckpointer {
     /** A page merge normally starts within this time after its delivery has begun. */
     private static final Duration MERGE_POSTPONEMENT = Duration.ofSeconds(5);
 
+    /** An office without a relay does not watch its WAL, which local writers would then grow without limit. */
+    private static final Duration LEASE = Duration.ofSeconds(10);
+
+    /** An office cannot renew its lease while it waits for a turn, behind all other merges of its machine. */
+    private static final Duration QUEUED_MERGE_LEASE = Duration.ofMinutes(5);
+
     /** Somewhat below SQLite's default {@code wal_autocheckpoint}. */
     private static final int RESERVED_PAGE_COUNT = 750;
     /** The disk counts as shared for this long after checkpoints or large deliveries of different offices have overlapped. */
@@ -62,6 +68,9 @@ public final class WalCheckpointer {
     private @Nullable CheckpointPass cancelledPass;
 
     private volatile long postponementEndNanos = System.nanoTime();
+    /** Whether no write transaction has followed {@link #expectMerge}. */
+    private boolean expectsMerge;
+
     private long diskCheckSecond;
     private boolean wasDiskShared;
 
@@ -110,7 +119,7 @@ public final class WalCheckpointer {
     }
 
     WalCheckpointer(DatabaseFiles files, SqlSession writer, long pageSize, BooleanSupplier isMachineContended) {
-        isPostponed = () -> System.nanoTime() - postponementEndNanos < 0 || isMachineContended.getAsBoolean();
+        isPostponed = () -> isMergeImminent() || isMachineContended.getAsBoolean();
         this.files = files;
         this.writer = writer;
         this.pageSize = pageSize;
@@ -120,7 +129,7 @@ public final class WalCheckpointer {
     /** Precedes the release of the write lock after a large commit, for which an application may be waiting. */
     void reserveCheckpoint() {
         if (pass == null || pass.isDone()) {
-            lock.tryAcquireLease();
+            lock.tryAcquireLease(LEASE);
         }
     }
 
@@ -143,12 +152,20 @@ public final class WalCheckpointer {
                 // A postponed pass gets time to end before the writer has to wait for it.
                 pass.endPostponement();
             }
+        } else if (expectsMerge && (isMergeImminent() || isDiskShared())) {
+            // If an application's checkpoint outlasted the merge's timeout, the merge would hold the write lock
+            // throughout.
+            lock.tryAcquireLease(QUEUED_MERGE_LEASE);
         } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize && isDiskShared()) {
             // An application would checkpoint seven times as often, and saturate a disk that many offices share.
-            lock.tryAcquireLease();
+            lock.tryAcquireLease(LEASE);
         } else {
             lock.releaseLock();
         }
+    }
+
+    private boolean isMergeImminent() {
+        return System.nanoTime() - postponementEndNanos < 0;
     }
 
     /** The result is cached for a second, because it reads the attributes of files. */
@@ -175,7 +192,12 @@ public final class WalCheckpointer {
     }
 
     /** Called before each write transaction. */
-    void completePassIfDue() {
+    void prepareTransaction() {
+        expectsMerge = false;
+        completePassIfDue();
+    }
+
+    private void completePassIfDue() {
         if (pass == null || !(pass.isDone() || generation.sizeBytes >= generation.getMaxBytes())) {
             return;
         }
@@ -236,9 +258,12 @@ public final class WalCheckpointer {
         postponementEndNanos = System.nanoTime() + MERGE_POSTPONEMENT.toNanos();
         if (pass != null && !pass.isDone() && pass.isInterruptible() && generation.sizeBytes < OVERSIZED_BYTES) {
             cancelPass();
-            // The postponed pass keeps applications from checkpointing.
-            startPassIfDue();
+        } else if (pass != null && pass.isDone()) {
+            completePassIfDue();
         }
+        // A postponed pass or a lease keeps applications from checkpointing.
+        expectsMerge = true;
+        startPassIfDue();
     }
 
     /** Ends the pass soon, unless the WAL has reached its limit, and releases the checkpoint lock. A later commit starts another. */

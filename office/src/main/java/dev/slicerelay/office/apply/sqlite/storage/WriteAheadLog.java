@@ -63,7 +63,7 @@ public final class WriteAheadLog {
 
     public void beginTransaction() throws SQLException {
         timer.startTransaction();
-        checkpointer.completePassIfDue();
+        checkpointer.prepareTransaction();
         timer.endStep(TransactionTimer.Step.CHECKPOINT);
         writeLock.beginTransaction();
         timer.endStep(TransactionTimer.Step.WRITE_LOCK);

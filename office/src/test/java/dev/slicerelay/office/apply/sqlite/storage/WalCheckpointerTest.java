@@ -162,6 +162,17 @@ class WalCheckpointerTest {
     }
 
     @Test
+    void commitOfAnotherProcessRunsNoCheckpointBeforeAnExpectedMerge() throws Exception {
+        commitContent(8);
+        log.checkpointer().expectMerge();
+
+        commitInAnotherProcess();
+
+        assertThat(log.files().getWalIndex().readHeader().getCheckpointedFrameCount())
+                .isZero();
+    }
+
+    @Test
     void expectedMergePostponesThePass() throws Exception {
         Path file = log.files().getPath();
         assumeTrue(
