@@ -34,14 +34,6 @@ public record WriteRules(
     public static final String OFFICE_IDENTITY_SQL =
             "(SELECT max(entry.value ->> 'identity') FROM slicerelay.control_entry entry WHERE entry.kind = 'office' AND entry.office_id = $1)";
 
-    /**
-     * Returns whether the row {@code alias} is the version that the record {@code own} of {@code slicerelay.inserted_row} describes. One statement
-     * writes both. A restore can write both in one transaction, but not in one statement.
-     */
-    public static String formatOwnVersionTest(String alias) {
-        return "(own.xmin = " + alias + ".xmin AND own.cmin = " + alias + ".cmin)";
-    }
-
     public Optional<WritableTable> findTable(long tableId) {
         return tables.stream().filter(table -> table.id == tableId).findFirst();
     }
@@ -165,7 +157,7 @@ public record WriteRules(
      * Whether a row references nothing, or a row that the office may name.
      *
      * @param defaultSql for a value from a default, which may name any row that is not another office's; null if it always holds
-     * @param ownVersionSql follows {@code insertSql} or {@code updateSql}. It fails if an own row would enter the slice, and is no longer
+     * @param ownVersionSql follows {@code insertSql} or {@code updateSql}. It fails if a row qualifies only as the office's own, and is no longer
      *     the version that the office inserted, so that its key may have been reused. Null if it always holds.
      */
     public record ReferenceTests(

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.RecentRow;
-import dev.slicerelay.ledger.proof.FreedKey;
 import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.SliceView;
@@ -18,11 +17,9 @@ import dev.slicerelay.rules.SelectionAnalysis;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -97,12 +94,6 @@ public final class LedgerHistory implements SliceHistory {
     public Position getHead() {
         Ledger ledger = ledgers.get();
         return ledger == null ? Position.NONE : ledger.getHead();
-    }
-
-    @Override
-    public Queue<FreedKey> getFreedKeys() {
-        Ledger ledger = ledgers.get();
-        return ledger == null ? new ArrayDeque<>() : ledger.getProofs().getFreedKeys();
     }
 
     @Override

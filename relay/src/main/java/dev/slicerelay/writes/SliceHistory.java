@@ -1,12 +1,9 @@
 package dev.slicerelay.writes;
 
-import dev.slicerelay.ledger.proof.FreedKey;
 import dev.slicerelay.model.Position;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 
 /** What a relay knows of the rows that offices have held. Thread-safe. */
 public interface SliceHistory {
@@ -59,10 +56,5 @@ public interface SliceHistory {
     /** Returns the relay's own position, or {@link Position#NONE}. */
     default Position getHead() {
         return Position.NONE;
-    }
-
-    /** Returns the keys that batches have freed. One caller removes those that it has handled. */
-    default Queue<FreedKey> getFreedKeys() {
-        return new ArrayDeque<>();
     }
 }

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes settled receipts, expired decisions and the records of freed keys, and stores the watermarks of {@link LostKeys}. Every relay does so. */
+/** Deletes settled receipts and expired decisions, and stores the watermarks of {@link LostKeys}. Every relay does so. */
 final class WriteMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(WriteMaintenance.class);
     private static final Duration PERIOD = Duration.ofMillis(500);
@@ -33,7 +33,6 @@ final class WriteMaintenance {
 
     private final Source source;
     private final SourceRules.Cache cache;
-    private final SliceHistory history;
     private final BooleanSupplier hasReceipts;
 
     /** What each device has reported last. */
@@ -42,10 +41,9 @@ final class WriteMaintenance {
     private final Map<Device, Settlement> dueSettlements = new ConcurrentHashMap<>();
     private boolean hasExpiredRows;
 
-    WriteMaintenance(Source source, SourceRules.Cache cache, SliceHistory history, BooleanSupplier hasReceipts) {
+    WriteMaintenance(Source source, SourceRules.Cache cache, BooleanSupplier hasReceipts) {
         this.source = source;
         this.cache = cache;
-        this.history = history;
         this.hasReceipts = hasReceipts;
     }
 
@@ -87,7 +85,6 @@ final class WriteMaintenance {
                     hasExpiredRows = deleteExpiredRows(connection) == EXPIRY_ROW_COUNT;
                 }
                 LostKeys.recordWatermarks(connection, rules);
-                OwnRowRecords.deleteRecords(connection, rules.rules(), history.getFreedKeys());
             }
         } catch (SQLException | ConfigurationException e) {
             // The feed reports an unreachable source and rules that do not fit.

@@ -190,8 +190,8 @@ final class WritePlanner {
                     testSql,
                     new Rejection(
                             Cause.UNPROVEN_REFERENCE,
-                            reference.description() + " would bring a row of table " + reference.parentName()
-                                    + " into this office's slice, and its key may have been reused for another row"));
+                            reference.description() + " names a row of table " + reference.parentName()
+                                    + " that has changed since this office inserted it, so its key may have been reused for another row"));
         }
     }
 

@@ -57,7 +57,7 @@ public final class WriteService implements WriteSink, AutoCloseable {
         this.history = history;
         this.hasReceipts = hasReceipts;
         rules = new SourceRules.Cache(source);
-        maintenance = new WriteMaintenance(source, rules, history, hasReceipts);
+        maintenance = new WriteMaintenance(source, rules, hasReceipts);
         for (Lane lane : Lane.values()) {
             queues.put(lane, new LaneQueue(lane));
             for (int index = 0; index < lane.connectionCount; index++) {

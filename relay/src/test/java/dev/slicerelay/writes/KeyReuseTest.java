@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.OfficeWrite;
 import dev.slicerelay.testkit.Database;
-import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -88,18 +89,34 @@ class KeyReuseTest {
     }
 
     @Test
-    void reusedKeyOfAnOwnRowStaysOwnInATableThatOnlyGoesUp() throws SQLException {
-        source.execute(
-                "CREATE TABLE shift (id integer PRIMARY KEY); CREATE TABLE entry (shift_id integer REFERENCES shift)");
+    void reusedKeyIsNotTheOfficesOwnInATableThatOnlyGoesUp() throws SQLException {
+        source.execute("""
+                CREATE TABLE shift (id integer PRIMARY KEY, branch_id integer REFERENCES branch, is_approved boolean);
+                CREATE TABLE entry (shift_id integer REFERENCES shift)""");
         fixture.installRules(RULES + "  - {table: shift, insert: true}\n  - {table: entry, insert: true}");
-        assertThat(fixture.decideWrite("1", formatInsert("shift", "'id': 1"))).startsWith("applied");
-        source.execute("DELETE FROM shift; INSERT INTO shift VALUES (1)");
-        String receipt = fixture.decideWrite("1", formatInsert("entry", "'shift_id': 1"));
+        for (String values : List.of("'id': 1", "'id': 2", "'id': 3, 'branch_id': 1", "'id': 4, 'branch_id': 1")) {
+            assertThat(fixture.decideWrite("1", formatInsert("shift", values))).startsWith("applied");
+        }
+        source.execute("""
+                DELETE FROM shift WHERE id IN (2, 4);
+                INSERT INTO shift VALUES (2, NULL), (4, 2);
+                UPDATE shift SET is_approved = true WHERE id = 3""");
 
-        KnownIssue.expectFailure(
-                "A reused key stays an office's own if no relay sees the delete",
-                "to start with",
-                () -> assertThat(receipt).startsWith("rejected"));
+        assertThat(IntStream.rangeClosed(1, 4)
+                        .mapToObj(id -> fixture.decideWrite("1", formatInsert("entry", "'shift_id': " + id))
+                                .replaceFirst("( \\[|:).*", "")))
+                .containsExactly("applied", "rejected unproven_reference", "applied", "rejected unproven_reference");
+    }
+
+    @Test
+    void reusedKeyIsNotTheOfficesOwnIfNoRelaySeesTheDelete() throws SQLException {
+        fixture.installRules(RULES + "  - {table: customer, insert: true}");
+        assertThat(fixture.decideWrite("1", formatInsert("customer", "'id': 3")))
+                .startsWith("applied");
+        source.execute("DELETE FROM customer WHERE id = 3; INSERT INTO customer VALUES (3, 2, 'foreign')");
+
+        assertThat(fixture.decideWrite("1", formatInsert("sale", "'customer_id': 3")))
+                .startsWith("rejected unproven_reference");
     }
 
     @Test

@@ -262,7 +262,7 @@ class PermissionTest {
     }
 
     @Test
-    void neitherAReassignedOwnRowNorADefaultPullsAnotherOfficesRow() throws SQLException {
+    void neitherAReassignedOwnRowNorADefaultPullsAnotherOfficesRow() throws Exception {
         fixture.install(
                 SHOP_SCHEMA + """
                         CREATE TABLE address (id integer PRIMARY KEY);
@@ -279,7 +279,9 @@ class PermissionTest {
         assertThat(fixture.decideWrite(
                         "1", "[{'insert': 'visit', 'values': {'id': 100, 'customer_id': 1, 'address_id': 1}}]"))
                 .startsWith("applied");
-        assertThat(fixture.decideWrite("1", formatOrder(600))).startsWith("applied");
+        OfficeWrite order = fixture.createWrite(formatOrder(600));
+        assertThat(fixture.decideWrites("1", order).getFirst()).startsWith("rejected unproven_reference");
+        assertThat(fixture.retryWrite(order)).startsWith("applied");
         assertThat(fixture.decideWrite("2", "[{'insert': 'visit', 'values': {}}]"))
                 .startsWith("applied");
         for (String operation : List.of(

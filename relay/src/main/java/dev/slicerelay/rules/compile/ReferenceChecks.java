@@ -168,18 +168,34 @@ final class ReferenceChecks {
             insert +=
                     testParent.apply(isOwn) + " AND (" + membership.formatSelected(index, ROW_ALIAS) + ") IS NOT TRUE";
         }
-        String hasOtherVersion = testOwnRecord.apply("NOT " + WriteRules.formatOwnVersionTest(alias));
-        String isOutsideSlice = index < 0 ? "true" : "(" + membership.formatInSlice(index, ROW_ALIAS) + ") IS NOT TRUE";
+        // One statement writes the row and its record. A restore can write both in one transaction, but not in one
+        // statement.
+        String hasOtherVersion =
+                testOwnRecord.apply("NOT (own.xmin = " + alias + ".xmin AND own.cmin = " + alias + ".cmin)");
         return new WriteRules.ReferenceTests(
                 insert,
                 update,
                 index < 0 || isSelectedAnywhere.equals("false")
                         ? null
                         : noParentTest + testParent.apply(isUnassigned + " OR " + isQualified),
-                keyText == null || index < 0 || parentIndex < 0
+                keyText == null
                         ? null
-                        : noParentTest + testParent.apply("NOT " + hasOtherVersion + " OR " + isQualified) + " OR "
-                                + isOutsideSlice);
+                        : noParentTest
+                                + testParent.apply("NOT " + hasOtherVersion + " OR "
+                                        + (parentIndex < 0 ? formatOwnership(parent, alias) : isQualified)));
+    }
+
+    /** Returns whether the row {@code alias} of a table that only goes up names the office. */
+    private String formatOwnership(SourceTable table, String alias) {
+        List<SourceColumn> declared = input.binder().findTable(table.id()).stream()
+                .flatMap(bound -> bound.officeColumnIds.stream())
+                .map(table::getColumn)
+                .toList();
+        return Stream.concat(
+                        (declared.isEmpty() ? listOfficeReferences(table) : declared)
+                                .stream().map(column -> membership.formatOfficeTest(alias, column)),
+                        Stream.of("false"))
+                .collect(Collectors.joining(" OR "));
     }
 
     private boolean selectsChildren(Reference reference) {

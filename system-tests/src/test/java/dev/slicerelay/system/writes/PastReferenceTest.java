@@ -11,7 +11,6 @@ import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
-import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.RelayProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,23 +93,27 @@ class PastReferenceTest {
     }
 
     @Test
-    void ownRowEndsWithItsDelete() {
+    void changedOwnRowQualifiesOnlyThroughThePast() {
         insertWrite(
                 local,
                 "customers",
                 "[{'insert': 'customer', 'values': {'id': 6}}, {'insert': 'customer', 'values': {'id': 7}}]");
         assertThat(awaitOutcomes(local)).containsExactly("customers applied");
+        office.stop();
+        insertWrite(local, "offline", formatSale(7, "offline"));
         changeSource(
                 "BEGIN; DELETE FROM customer WHERE id = 6; INSERT INTO customer VALUES (6, 2); UPDATE customer SET branch_id = 2 WHERE id = 7; COMMIT");
-        Polling.waitUntil(
-                "the relay has deleted the record of the freed key",
-                ClusterFixture.TIMEOUT,
-                () -> source.queryLong("SELECT count(*) FROM slicerelay.inserted_row") == 1);
+        office.start();
+        fixture.awaitExactSlices();
 
         insertWrite(local, "reused", formatSale(6, "reused"));
         insertWrite(local, "reassigned", formatSale(7, "reassigned"));
 
         assertThat(awaitOutcomes(local))
-                .containsExactly("customers applied", "reused forbidden_reference", "reassigned applied");
+                .containsExactly(
+                        "customers applied",
+                        "offline applied",
+                        "reused unproven_reference",
+                        "reassigned unproven_reference");
     }
 }
