@@ -3,7 +3,7 @@ package dev.slicerelay.testkit.localdata;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Queries;
-import dev.slicerelay.testkit.localdata.StockModel.Key;
+import dev.slicerelay.testkit.localdata.StockModel.RowKey;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -176,7 +176,7 @@ public final class LocalApplication {
 
     /** Returns whether {@code entries} of {@code parked list --json} name exactly the exceptions of the last snapshot. */
     public synchronized boolean matchesReport(List<JsonNode> entries) {
-        Map<Key, String> states = new HashMap<>();
+        Map<RowKey, String> states = new HashMap<>();
         entries.forEach(entry -> states.put(
                 StockSnapshot.parseLabel(
                         entry.path("table").asText() + " " + entry.path("key").asText()),

@@ -31,17 +31,17 @@ record StockModel(List<String> officeIds) {
     /** Version 0 has no refused amount, and neither has a version without {@code hasRefusals}. */
     record Clock(long version, boolean hasRefusals) {}
 
-    record Key(StockTable table, long id) {}
+    record RowKey(StockTable table, long id) {}
 
     /** {@code parentId} is the office's id for a shelf. */
     record Row(String parentId, long amount, String label) {
-        Optional<Key> findParent(Key key) {
-            return key.table().findParent().map(table -> new Key(table, Long.parseLong(parentId)));
+        Optional<RowKey> findParent(RowKey key) {
+            return key.table().findParent().map(table -> new RowKey(table, Long.parseLong(parentId)));
         }
     }
 
-    Map<Key, Row> computeRows(Clock clock) {
-        Map<Key, Row> rows = new HashMap<>();
+    Map<RowKey, Row> computeRows(Clock clock) {
+        Map<RowKey, Row> rows = new HashMap<>();
         long version = clock.version();
         if (version < 0) {
             return rows;
@@ -50,7 +50,7 @@ record StockModel(List<String> officeIds) {
         for (int id = 0; id < SHELF_COUNT; id++) {
             long changeCount = countChanges(id, SHELF_PERIOD, version);
             String officeId = officeIds.get(chooseInt(officeIds.size(), 1, id, changeCount));
-            rows.put(new Key(StockTable.SHELF, id), new Row(officeId, changeCount, ""));
+            rows.put(new RowKey(StockTable.SHELF, id), new Row(officeId, changeCount, ""));
         }
         for (int id = 0; id < ITEM_COUNT; id++) {
             long changeCount = countChanges(id, ITEM_PERIOD, version);
@@ -58,7 +58,7 @@ record StockModel(List<String> officeIds) {
             boolean isPermitted = amount != REFUSED_AMOUNT || (clock.hasRefusals() && version > 0);
             String shelfId = Integer.toString(chooseInt(SHELF_COUNT, 3, id, changeCount / 2));
             rows.put(
-                    new Key(StockTable.ITEM, id),
+                    new RowKey(StockTable.ITEM, id),
                     new Row(shelfId, isPermitted ? amount : AMOUNT_LIMIT, createLabel(id, changeCount + bulkCount)));
         }
         for (int index = 0; index < PART_COUNT; index++) {
@@ -66,15 +66,15 @@ record StockModel(List<String> officeIds) {
             long id = changeCount * PART_COUNT + index;
             String itemId = Integer.toString(chooseInt(ITEM_COUNT, 4, id, 0));
             rows.put(
-                    new Key(StockTable.PART, id),
+                    new RowKey(StockTable.PART, id),
                     new Row(itemId, chooseInt(AMOUNT_LIMIT, 5, id, bulkCount / 2), createLabel(id, 0)));
         }
         return rows;
     }
 
-    Map<Key, Row> computeSlice(Clock clock, String officeId) {
-        Map<Key, Row> rows = computeRows(clock);
-        Map<Key, Row> slice = new HashMap<>(rows);
+    Map<RowKey, Row> computeSlice(Clock clock, String officeId) {
+        Map<RowKey, Row> rows = computeRows(clock);
+        Map<RowKey, Row> slice = new HashMap<>(rows);
         slice.keySet().removeIf(key -> !findOffice(rows, key).equals(officeId));
         return slice;
     }
@@ -84,7 +84,7 @@ record StockModel(List<String> officeIds) {
         return Long.parseLong(label.substring(0, label.indexOf(' ')));
     }
 
-    private static String findOffice(Map<Key, Row> rows, Key key) {
+    private static String findOffice(Map<RowKey, Row> rows, RowKey key) {
         Row row = requireNonNull(rows.get(key));
         return row.findParent(key).map(parent -> findOffice(rows, parent)).orElse(row.parentId());
     }

@@ -2,8 +2,8 @@ package dev.slicerelay.testkit.localdata;
 
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.localdata.StockModel.Clock;
-import dev.slicerelay.testkit.localdata.StockModel.Key;
 import dev.slicerelay.testkit.localdata.StockModel.Row;
+import dev.slicerelay.testkit.localdata.StockModel.RowKey;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The stock tables of one office under one snapshot, with the state of each row that {@code _slicerelay_exception} lists. */
-record StockSnapshot(Clock clock, Map<Key, Row> rows, Map<Key, String> exceptionStates) {
+record StockSnapshot(Clock clock, Map<RowKey, Row> rows, Map<RowKey, String> exceptionStates) {
     /** Applications attach notes only to the items whose id is a multiple of this number. */
     static final int NOTED_ID_INTERVAL = 7;
 
@@ -27,16 +27,16 @@ record StockSnapshot(Clock clock, Map<Key, Row> rows, Map<Key, String> exception
 
     static StockSnapshot read(Connection connection) throws SQLException {
         Clock clock = StockSource.readClock(connection, "");
-        Map<Key, Row> rows = new HashMap<>();
+        Map<RowKey, Row> rows = new HashMap<>();
         for (StockTable table : StockTable.values()) {
             Queries.forEachRow(
                     connection,
                     "SELECT id, " + table.parentColumn + ", amount, label FROM " + table.getSqlName(),
                     row -> rows.put(
-                            new Key(table, row.getLong(1)),
+                            new RowKey(table, row.getLong(1)),
                             new Row(row.getString(2), row.getLong(3), row.getString(4))));
         }
-        Map<Key, String> states = new HashMap<>();
+        Map<RowKey, String> states = new HashMap<>();
         Queries.forEachRow(
                 connection,
                 "SELECT label, lower(state) FROM _slicerelay_exception",
@@ -45,26 +45,27 @@ record StockSnapshot(Clock clock, Map<Key, Row> rows, Map<Key, String> exception
     }
 
     /** Returns the row that {@code label} names with its table and key. */
-    static Key parseLabel(String label) {
+    static RowKey parseLabel(String label) {
         Matcher matcher = LABEL.matcher(label);
         if (!matcher.find()) {
             throw new IllegalStateException("A row of a table without local constraints is an exception: " + label);
         }
-        return new Key(StockTable.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), Long.parseLong(matcher.group(2)));
+        return new RowKey(
+                StockTable.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)), Long.parseLong(matcher.group(2)));
     }
 
     /** Checks that the rows differ from {@code slice} exactly where an exception says so, and that each exception has its cause. */
-    List<String> findViolations(Map<Key, Row> slice) {
-        Set<Key> referencedKeys = new HashSet<>();
+    List<String> findViolations(Map<RowKey, Row> slice) {
+        Set<RowKey> referencedKeys = new HashSet<>();
         rows.forEach((key, row) -> row.findParent(key).ifPresent(referencedKeys::add));
         List<String> violations = new ArrayList<>();
         referencedKeys.stream()
                 .filter(key -> !rows.containsKey(key))
                 .forEach(key -> violations.add(key + " is referenced and absent"));
-        Set<Key> keys = new HashSet<>(slice.keySet());
+        Set<RowKey> keys = new HashSet<>(slice.keySet());
         keys.addAll(rows.keySet());
         keys.addAll(exceptionStates.keySet());
-        for (Key key : keys) {
+        for (RowKey key : keys) {
             Row expected = slice.get(key);
             Row actual = rows.get(key);
             String state = exceptionStates.get(key);
@@ -77,7 +78,7 @@ record StockSnapshot(Clock clock, Map<Key, Row> rows, Map<Key, String> exception
         return violations;
     }
 
-    private boolean hasCause(Key key, String state, @Nullable Row expected, Set<Key> referencedKeys) {
+    private boolean hasCause(RowKey key, String state, @Nullable Row expected, Set<RowKey> referencedKeys) {
         if (expected == null) {
             // The deletion of a note takes effect only at the next retry.
             return state.equals("retained")

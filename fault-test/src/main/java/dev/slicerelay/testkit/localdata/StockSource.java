@@ -2,8 +2,8 @@ package dev.slicerelay.testkit.localdata;
 
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.localdata.StockModel.Clock;
-import dev.slicerelay.testkit.localdata.StockModel.Key;
 import dev.slicerelay.testkit.localdata.StockModel.Row;
+import dev.slicerelay.testkit.localdata.StockModel.RowKey;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -49,8 +49,8 @@ public final class StockSource {
     /** Changes the rows to the next version, and does not commit. */
     public void writeNextVersion(Connection connection, boolean hasRefusals) throws SQLException {
         Clock clock = readClock(connection, " FOR UPDATE");
-        Map<Key, Row> oldRows = model.computeRows(clock);
-        Map<Key, Row> newRows = model.computeRows(new Clock(clock.version() + 1, hasRefusals));
+        Map<RowKey, Row> oldRows = model.computeRows(clock);
+        Map<RowKey, Row> newRows = model.computeRows(new Clock(clock.version() + 1, hasRefusals));
         StringBuilder sql = new StringBuilder(
                 "UPDATE fault_test_stock_clock SET version = version + 1, has_refusals = " + (hasRefusals ? 1 : 0));
         for (StockTable table : StockTable.values()) {
@@ -74,7 +74,7 @@ public final class StockSource {
         Queries.execute(connection, sql.toString());
     }
 
-    static String formatValues(Key key, Row row) {
+    static String formatValues(RowKey key, Row row) {
         return "(" + key.id() + ", " + Queries.quoteLiteral(row.parentId()) + ", " + row.amount() + ", "
                 + Queries.quoteLiteral(row.label()) + ")";
     }
