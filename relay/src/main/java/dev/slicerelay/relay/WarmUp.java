@@ -7,6 +7,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RecentChanges;
 import dev.slicerelay.ledger.plan.RowGroup;
+import dev.slicerelay.ledger.window.BatchWindow;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
@@ -89,7 +90,9 @@ final class WarmUp implements AutoCloseable {
                     LedgerOptions.createDefault(Duration.ofMinutes(1), Runnable::run));
             long rowCount = 0;
             for (int move = 0; move < moveCount && gate.getAsBoolean(); move++) {
-                long horizon = store.getPosition().horizon();
+                // A paused process would otherwise lose this horizon to the window's retention.
+                try (BatchWindow.Pin start = ledger.pinHead()) {
+                long horizon = start.getPosition().horizon();
                 data.writeChanges(store, 2 * move, CHANGES_PER_BATCH);
                 commitBatch(store, ledger);
                 data.writeChanges(store, 2 * move + 1, CHANGES_PER_BATCH);
@@ -98,6 +101,7 @@ final class WarmUp implements AutoCloseable {
                 for (int plan = 0; plan < PLANS_PER_MOVE; plan++) {
                     int office = plan * data.getMovingOfficeCount() / PLANS_PER_MOVE;
                     rowCount += encodeChanges(ledger, horizon, store.findOfficeSlot(Integer.toString(office)));
+                }
                 }
             }
             return rowCount;
