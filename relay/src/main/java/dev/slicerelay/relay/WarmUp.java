@@ -92,16 +92,16 @@ final class WarmUp implements AutoCloseable {
             for (int move = 0; move < moveCount && gate.getAsBoolean(); move++) {
                 // A paused process would otherwise lose this horizon to the window's retention.
                 try (BatchWindow.Pin start = ledger.pinHead()) {
-                long horizon = start.getPosition().horizon();
-                data.writeChanges(store, 2 * move, CHANGES_PER_BATCH);
-                commitBatch(store, ledger);
-                data.writeChanges(store, 2 * move + 1, CHANGES_PER_BATCH);
-                data.writeMove(store, move / 2 % WarmUpData.LARGE_LIST_COUNT, move % 2 == 0);
-                commitBatch(store, ledger);
-                for (int plan = 0; plan < PLANS_PER_MOVE; plan++) {
-                    int office = plan * data.getMovingOfficeCount() / PLANS_PER_MOVE;
-                    rowCount += encodeChanges(ledger, horizon, store.findOfficeSlot(Integer.toString(office)));
-                }
+                    long horizon = start.getPosition().horizon();
+                    data.writeChanges(store, 2 * move, CHANGES_PER_BATCH);
+                    commitBatch(store, ledger);
+                    data.writeChanges(store, 2 * move + 1, CHANGES_PER_BATCH);
+                    data.writeMove(store, move / 2 % WarmUpData.LARGE_LIST_COUNT, move % 2 == 0);
+                    commitBatch(store, ledger);
+                    for (int plan = 0; plan < PLANS_PER_MOVE; plan++) {
+                        int office = plan * data.getMovingOfficeCount() / PLANS_PER_MOVE;
+                        rowCount += encodeChanges(ledger, horizon, store.findOfficeSlot(Integer.toString(office)));
+                    }
                 }
             }
             return rowCount;

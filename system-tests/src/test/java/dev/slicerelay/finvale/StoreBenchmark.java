@@ -10,7 +10,9 @@ import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.plan.RowGroup;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.ledger.window.SliceView;
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.rules.Definition;
@@ -40,7 +42,7 @@ import java.util.stream.Stream;
 /**
  * Measures a relay's store and first loads with {@link GeneratedRows}. Arguments: a directory, the row count, the {@link
  * GeneratedRows.Shape}, and the number of changes. It builds the store unless the directory exists. The properties {@code
- * benchmark.loads}, {@code benchmark.liveBatches}, {@code benchmark.batchSize}, {@code benchmark.catchUps}, {@code benchmark.checkpointSeconds} and {@code benchmark.moves} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint.
+ * benchmark.loads}, {@code benchmark.liveBatches}, {@code benchmark.batchSize}, {@code benchmark.catchUps}, {@code benchmark.checkpointSeconds} and {@code benchmark.moves} set those counts, and {@code benchmark.buildOnly} ends it before the first checkpoint. {@code benchmark.foreignKey} drops and adds the key from prices to products.
  *
  * <p>The ledger's clock advances as at the peak rate, so the window and the checkpoints span as many changes as in a relay.
  */
@@ -132,6 +134,10 @@ public final class StoreBenchmark {
             measureLiveBatches(store, ledger);
             measureCatchUps(ledger, start);
             measureMoves(store, ledger);
+            if (Boolean.getBoolean("benchmark.foreignKey")) {
+                measureDefinitionChange(store, ledger, "without price's key", dropProductKey(definition));
+                measureDefinitionChange(store, ledger, "with price's key", definition);
+            }
         }
     }
 
@@ -271,6 +277,50 @@ public final class StoreBenchmark {
             ledger.awaitLog();
             commitEmptyBatches(store, ledger);
         }
+    }
+
+    /** A copy of a key to the currencies, which needs no edge, takes its index. The indexes in the rules therefore stay valid. */
+    private static Definition dropProductKey(Definition definition) {
+        Schema schema = definition.schema();
+        ForeignKey currencyKey = schema.foreignKeys().stream()
+                .filter(key -> key.name().endsWith("_currency_id"))
+                .findFirst()
+                .orElseThrow();
+        List<ForeignKey> keys = schema.foreignKeys().stream()
+                .map(key -> key.name().equals("price_product_id") ? currencyKey : key)
+                .toList();
+        return new Definition(
+                definition.id() + 1,
+                new Schema(schema.catalogId(), schema.tables(), keys),
+                definition.officesTable(),
+                definition.officesTableReplicated(),
+                definition.rules());
+    }
+
+    /** The steps of the preparation alternate with the changes of the peak load. */
+    private void measureDefinitionChange(SliceStore store, Ledger ledger, String name, Definition next) {
+        measurePhase(name + ": preparation, longest step in ms", () -> {
+            store.prepareDefinition(next);
+            long maxNanos = 0;
+            for (double progress = 0; progress < 1; ) {
+                long startNanos = System.nanoTime();
+                progress = store.advancePreparation(new ReentrantLock());
+                commitBatch(store, ledger, changes.createBatch((int)
+                        ((System.nanoTime() - startNanos) * PEAK_RATE / 1_000_000_000)));
+                maxNanos = Math.max(maxNanos, System.nanoTime() - startNanos);
+            }
+            return maxNanos / 1_000_000;
+        });
+        ledger.awaitLog();
+        measurePhase("  activation", () -> {
+            store.changeDefinition(next);
+            return publishBatch(store, ledger);
+        });
+        measurePhase("  membership log", () -> {
+            ledger.awaitLog();
+            return 0;
+        });
+        commitEmptyBatches(store, ledger);
     }
 
     /** As many as a relay commits in a few seconds, which free the replaced sets. */

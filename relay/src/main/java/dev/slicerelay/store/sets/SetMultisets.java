@@ -83,7 +83,9 @@ public final class SetMultisets {
         int oldLength = length;
         mayChangeUnion = removedSet != NO_SET && removeEntry(removedSet) && removedSet != OfficeSets.EMPTY;
         mayChangeUnion |= addedSet != NO_SET && addEntry(addedSet) && addedSet != OfficeSets.EMPTY;
-        return writeList(handle, hasHeavierSet || (addedSet >= SetStore.FIRST_STORED_SET && length > oldLength));
+        boolean hasNewStoredSet = addedSet >= SetStore.FIRST_STORED_SET && length > oldLength;
+        return writeList(
+                handle, (hasHeavierSet || hasNewStoredSet) && hasTooManyStoredSets(isUnsharedBitmap(addedSet)));
     }
 
     /** Replaces the only occurrence of {@code removedSet} in a block of several sets, unless that has {@code addedSet} already. */
@@ -123,7 +125,7 @@ public final class SetMultisets {
         for (int maxLength = getMaxListLength(); index < toIndex && length <= maxLength; index++) {
             addEntry(source.getInt(index));
         }
-        int handle = writeList(0, true);
+        int handle = writeList(0, hasTooManyStoredSets(true));
         for (; index < toIndex; index++) {
             handle = counters.replaceSet(handle, NO_SET, source.getInt(index));
         }
@@ -162,8 +164,12 @@ public final class SetMultisets {
         }
     }
 
-    /** Reads the header of each stored set. */
-    private boolean hasTooManyStoredSets() {
+    private boolean isUnsharedBitmap(int storedSet) {
+        return sets.isBitmap(storedSet) && !sets.isShared(storedSet);
+    }
+
+    /** With unions or {@code countsBitmaps}, it reads the header of each stored set. */
+    private boolean hasTooManyStoredSets(boolean countsBitmaps) {
         if (sets.keepsUnions()) {
             return sets.computeWeight(entries, length) > SetStore.MAX_WEIGHT;
         }
@@ -172,7 +178,7 @@ public final class SetMultisets {
         for (int index = 0; length > MAX_LISTED_UNSHARED_BITMAPS && index < length; index++) {
             if (entries[index] >= SetStore.FIRST_STORED_SET) {
                 storedCount++;
-                unsharedCount += sets.isBitmap(entries[index]) && !sets.isShared(entries[index]) ? 1 : 0;
+                unsharedCount += countsBitmaps && isUnsharedBitmap(entries[index]) ? 1 : 0;
             }
         }
         return storedCount > MAX_LISTED_STORED_SETS || unsharedCount > MAX_LISTED_UNSHARED_BITMAPS;
@@ -201,10 +207,9 @@ public final class SetMultisets {
         return length > 0;
     }
 
-    private int writeList(int oldHandle, boolean hasHeavierSet) {
+    private int writeList(int oldHandle, boolean needsCounters) {
         boolean isPacked = isPackable();
-        boolean isList =
-                length > 0 && !isPacked && length <= getMaxListLength() && !(hasHeavierSet && hasTooManyStoredSets());
+        boolean isList = length > 0 && !isPacked && length <= getMaxListLength() && !needsCounters;
         int byteCount = (1 + length) * Integer.BYTES;
         int block = oldHandle;
         if (block > 0) {
