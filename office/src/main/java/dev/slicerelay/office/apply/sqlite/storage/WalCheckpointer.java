@@ -53,6 +53,12 @@ public final class WalCheckpointer {
     /** The disk counts as shared for this long after checkpoints or large deliveries of different offices have overlapped. */
     private static final long SHARED_DISK_MILLIS = 60_000;
 
+    /** An application's checkpoints are frequent if one follows the WAL's restart within this time. */
+    private static final Duration FREQUENT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
+
+    /** The office then reserves the checkpoints until it has needed none for this long. */
+    private static final Duration TAKEOVER_DURATION = Duration.ofMinutes(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
     private final DatabaseFiles files;
@@ -71,12 +77,14 @@ public final class WalCheckpointer {
     /** Whether no write transaction has followed {@link #expectMerge}. */
     private boolean expectsMerge;
 
+    private long takeoverEndNanos = System.nanoTime();
     private long diskCheckSecond;
     private boolean wasDiskShared;
 
     /** The WAL since its last restart. Sizes exclude frame headers. */
     private static final class Generation {
         final long salt;
+        final long startNanos = System.nanoTime();
         long sizeBytes;
         long largestCommitBytes;
 
@@ -93,6 +101,7 @@ public final class WalCheckpointer {
 
         long waitNanos;
         boolean hasLongReaders;
+        boolean hasHadPass;
 
         Generation(long salt) {
             this.salt = salt;
@@ -138,6 +147,10 @@ public final class WalCheckpointer {
         boolean isLargeCommit = measureGrowth() > THRESHOLD_BYTES;
         // After a large commit, the remainder of a finished pass is too large for the writer to copy.
         if (pass == null ? generation.isPassDue() : isLargeCommit && pass.isDone()) {
+            generation.hasHadPass = true;
+            if (hasTakenOver()) {
+                extendTakeover();
+            }
             pass = new CheckpointPass(
                     files, lock, isPostponed, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
             if (isLargeCommit && files.getPath().toFile().length() < MAX_EMPTY_FILE_BYTES) {
@@ -156,12 +169,32 @@ public final class WalCheckpointer {
             // If an application's checkpoint outlasted the merge's timeout, the merge would hold the write lock
             // throughout.
             lock.tryAcquireLease(QUEUED_MERGE_LEASE);
-        } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize && isDiskShared()) {
-            // An application would checkpoint seven times as often, and saturate a disk that many offices share.
+        } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize && (hasTakenOver() || isDiskShared())) {
+            // An application would checkpoint at least seven times as often, and saturate a slow or shared disk.
             lock.tryAcquireLease(LEASE);
         } else {
             lock.releaseLock();
         }
+    }
+
+    private boolean hasTakenOver() {
+        return System.nanoTime() - takeoverEndNanos < 0;
+    }
+
+    private void extendTakeover() {
+        takeoverEndNanos = System.nanoTime() + TAKEOVER_DURATION.toNanos();
+    }
+
+    /**
+     * Returns whether small commits have soon led an application to checkpoint the generation that has just ended. The offices of a machine
+     * would then run no pass, and so never find that they share a disk.
+     */
+    private boolean isCheckpointedFrequently() {
+        long reservedBytes = RESERVED_PAGE_COUNT * pageSize;
+        return !generation.hasHadPass
+                && generation.sizeBytes >= reservedBytes
+                && generation.largestCommitBytes < reservedBytes
+                && System.nanoTime() - generation.startNanos < FREQUENT_CHECKPOINT_INTERVAL.toNanos();
     }
 
     private boolean isMergeImminent() {
@@ -183,6 +216,9 @@ public final class WalCheckpointer {
     private long measureGrowth() throws SQLException {
         WalIndexHeader header = files.getWalIndex().readHeader();
         if (header.getSalt() != generation.salt) {
+            if (isCheckpointedFrequently()) {
+                extendTakeover();
+            }
             generation = new Generation(header.getSalt());
         }
         long addedBytes = header.getFrameCount() * pageSize - generation.sizeBytes;

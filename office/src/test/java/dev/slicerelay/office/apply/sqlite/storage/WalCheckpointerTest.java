@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sqlite.session.SqliteSessions;
+import dev.slicerelay.sqlitefile.wal.CheckpointExclusion;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,6 +173,39 @@ class WalCheckpointerTest {
 
         assertThat(log.files().getWalIndex().readHeader().getCheckpointedFrameCount())
                 .isZero();
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void officeReservesTheCheckpointAfterAFrequentOneOfAnApplication(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("small-pages.db");
+        SqlSession session = SqliteSessions.openSession(
+                file.toString(),
+                "PRAGMA page_size = 1024",
+                "PRAGMA journal_mode = WAL",
+                "PRAGMA synchronous = OFF",
+                "PRAGMA wal_autocheckpoint = 0",
+                "CREATE TABLE item (content)");
+        System.setProperty(CheckpointLock.ENABLING_PROPERTY, "true");
+        WriteAheadLog smallLog = WriteAheadLog.openLog(file, session, () -> false);
+        System.clearProperty(CheckpointLock.ENABLING_PROPERTY);
+        try {
+            for (int index = 0; index < 8; index++) {
+                smallLog.beginTransaction();
+                session.executeUpdate("INSERT INTO item VALUES (zeroblob(220000))");
+                smallLog.commitTransaction();
+                if (index == 3) {
+                    CheckpointPass.copyFrames(session);
+                }
+            }
+
+            try (CheckpointExclusion exclusion =
+                    CheckpointExclusion.tryAcquire(smallLog.files().getNativeWalIndex())) {
+                assertThat(exclusion).isNull();
+            }
+        } finally {
+            smallLog.closeWriter(() -> {});
+        }
     }
 
     @Test
