@@ -39,6 +39,21 @@ The runs did not alternate, and the machine was busier during the two slower one
 
 A shift of all keys by 1 frees one key at a time, and a table with two paths to the key would be updated twice in one statement. Both still go one by one.
 
+## Rewrites
+
+`ALTER COLUMN … TYPE … USING` can renumber a key without a record. The first check compared only the rows that no record named, and only if the type changed. A transaction
+that also updated every row therefore passed it, and local values went to other rows. A record's text does not show whether it precedes the rewrite.
+
+| Option | Outcome |
+|---|---|
+| Treat each written row as unknown | Safe, but a plain widening beside concurrent writes would need a command. |
+| Order the records around the rewrite | The journal has no order, and the rewrite no record. |
+| **Sum the versions** | Chosen. Count +1 for each earlier row and each record's new version, and -1 for each old version and each later row. What remains is what the rewrite has replaced and produced, in any order. One hash of that sum proves the usual case in a scan. |
+
+A rewrite is recognized by a new file together with a new version of the column's catalog row, so it counts even if the type stays. The same sum disproves the pairs in the records
+of a new key column that a rewrite has renumbered after it was filled. A sum by the previous key does
+the same when the key moves to other columns. If such a renumbering leaves a row without proof, an office still pairs it by a key that both sides have.
+
 ## What is not fixed yet
 
 A relay that is built after an update of a key has no entry for it, and sends an office that was offline a delete and an insert. Its local values stay saved

@@ -15,9 +15,9 @@ import java.util.stream.Stream;
  * The definitions of a table before and after a change of its key.
  *
  * @param continuedIds the ids of the columns that both definitions have, without those that another column has replaced
- * @param rewrittenKeyIds the ids of the new key's columns whose values a rewrite may have computed, without any change record
+ * @param rewrittenIds the ids of the columns of either key whose values a rewrite may have computed, without any change record
  */
-public record MigrationColumns(Table previous, Table table, Set<Integer> continuedIds, Set<Integer> rewrittenKeyIds) {
+public record MigrationColumns(Table previous, Table table, Set<Integer> continuedIds, Set<Integer> rewrittenIds) {
     public KeyFormat getPreviousFormat() {
         return KeyFormat.forTable(previous);
     }
@@ -35,7 +35,7 @@ public record MigrationColumns(Table previous, Table table, Set<Integer> continu
 
     /** Returns the columns whose values only a write can change: those that have kept their types. An enum's labels may be renamed. */
     public List<Column> listContentColumns() {
-        List<Integer> keyIds = new ArrayList<>(rewrittenKeyIds);
+        List<Integer> keyIds = new ArrayList<>(rewrittenIds);
         // A key that both sides have pairs all rows but those whose key is updated, so these need the other columns.
         if (!previous.hasSyntheticKey() && !table.hasSyntheticKey() && !keepsKeyColumns()) {
             keyIds.addAll(hadKey() ? listIds(getFormat().columns()) : List.of());
@@ -46,8 +46,9 @@ public record MigrationColumns(Table previous, Table table, Set<Integer> continu
                 .toList();
     }
 
-    public boolean mayHaveRewrittenKey() {
-        return !rewrittenKeyIds.isEmpty();
+    /** {@code format} is that of either key. */
+    boolean mayHaveRewrittenKey(KeyFormat format) {
+        return listIds(format.columns()).stream().anyMatch(rewrittenIds::contains);
     }
 
     private boolean keepsType(Column column) {

@@ -58,13 +58,13 @@ final class MigrationMapper {
             addMigration(Outcome.COPY);
         } else if (evidence.getPreviousRowCount() > MAX_OPTIONAL_ROW_COUNT
                 && !columns.keepsKeyColumns()
-                && (columns.keepsPreviousKey() || columns.areDuplicatesInterchangeable() || hasStoredKeys())) {
+                && (keepsPreviousKeyValues() || columns.areDuplicatesInterchangeable() || hasStoredKeys())) {
             addMigration(Outcome.PARTIAL);
         } else {
             Path file = log.getDirectory().resolve("mapping.db");
             try (KeyDatabase database = new KeyDatabase(file)) {
                 loadRows(database);
-                boolean hasReplacedKeys = columns.mayHaveRewrittenKey() && hasReplacedKeys(database);
+                boolean hasReplacedKeys = columns.mayHaveRewrittenKey(format) && hasReplacedKeys(database);
                 if (mayKeepKeys && !hasReplacedKeys) {
                     addKeptKeys();
                     return false;
@@ -97,25 +97,32 @@ final class MigrationMapper {
      * any order. This is the sum of {@code compute-rewrite.sql} as one hash, so it needs no join.
      */
     private boolean keepsKeyValues() {
-        if (!columns.mayHaveRewrittenKey()) {
-            return true;
-        }
+        return !columns.mayHaveRewrittenKey(format) || isSumEmpty(RowVersion::key);
+    }
+
+    /** Returns whether the later rows have the previous key, and no rewrite has changed its values. */
+    private boolean keepsPreviousKeyValues() {
+        return columns.keepsPreviousKey()
+                && (!columns.mayHaveRewrittenKey(previousFormat) || isSumEmpty(RowVersion::previousKey));
+    }
+
+    private boolean isSumEmpty(Function<RowVersion, byte @Nullable []> getKey) {
         long[] sum = {
-            evidence.streamPreviousRows()
-                            .mapToLong(MigrationMapper::hashVersion)
-                            .sum()
+            evidence.streamPreviousRows().mapToLong(row -> hashVersion(row, getKey)).sum()
                     + evidence.streamWrites()
-                            .mapToLong(write -> hashVersion(write.newVersion()) - hashVersion(write.oldVersion()))
+                            .mapToLong(write -> hashVersion(write.newVersion(), getKey) - hashVersion(write.oldVersion(), getKey))
                             .sum()
         };
-        rows.scanImages(tableIndex, image -> sum[0] -= hashVersion(parser.apply(image)));
+        rows.scanImages(tableIndex, image -> sum[0] -= hashVersion(parser.apply(image), getKey));
         return sum[0] == 0;
     }
 
-    private static long hashVersion(@Nullable RowVersion version) {
-        return version == null || version.key() == null
-                ? 0
-                : Hashing.addLong(Hashing.hashBytes(version.key()), version.contentHash());
+    private static long hashVersion(@Nullable RowVersion version, Function<RowVersion, byte @Nullable []> getKey) {
+        if (version == null) {
+            return 0;
+        }
+        byte[] key = getKey.apply(version);
+        return key == null ? 0 : Hashing.addLong(Hashing.hashBytes(key), version.contentHash());
     }
 
     private boolean hasConvertibleKeys() {
@@ -139,7 +146,7 @@ final class MigrationMapper {
         }
         boolean[] isCopy = {true};
         rows.scanImages(tableIndex, image -> isCopy[0] = isCopy[0] && isCopy(parser.apply(image)));
-        return isCopy[0];
+        return isCopy[0] && keepsPreviousKeyValues();
     }
 
     private static boolean changesKey(Write write) {
@@ -165,6 +172,9 @@ final class MigrationMapper {
                     "INSERT INTO next_row VALUES (?, ?, ?)", row.previousKey(), row.key(), row.contentHash());
         });
         evidence.streamWrites().forEach(write -> loadWrite(database, write));
+        if (!columns.rewrittenIds().isEmpty()) {
+            loadVersions(database);
+        }
         database.executeScript(
                 "CREATE INDEX previous_row_key ON previous_row (previous_key); CREATE INDEX next_row_key ON next_row (key)");
     }
@@ -209,29 +219,39 @@ final class MigrationMapper {
         }
     }
 
-    /** Returns whether a version of a row has lost its value of the new key without a record. */
-    private boolean hasReplacedKeys(KeyDatabase database) {
+    private void loadVersions(KeyDatabase database) {
         evidence.streamWrites().forEach(write -> {
             List<RowVersion> versions = write.listVersions();
+            boolean isUpdate = versions.size() == 2;
+            boolean isUnchanged = isUpdate
+                    && versions.getFirst().contentHash() == versions.getLast().contentHash()
+                    && Arrays.equals(versions.getFirst().previousKey(), versions.getLast().previousKey());
             for (int index = 0; index < versions.size(); index++) {
                 RowVersion version = versions.get(index);
                 database.executeUpdate(
-                        "INSERT INTO written_version VALUES (?, ?, ?, ?, ?)",
+                        "INSERT INTO written_version VALUES (?, ?, ?, ?, ?, ?)",
                         version.previousKey(),
                         version.key(),
                         version.contentHash(),
                         write.getCount(index),
-                        versions.size() == 2);
+                        isUpdate, isUnchanged);
             }
         });
         evidence.streamAmbiguousContents()
                 .forEach(content ->
                         database.executeUpdate("INSERT OR IGNORE INTO ambiguous_content VALUES (?)", content));
+    }
+
+    /** Returns whether a version of a row has lost its value of the new key without a record. */
+    private static boolean hasReplacedKeys(KeyDatabase database) {
         database.executeResource("compute-rewrite.sql");
         return database.queryLong("SELECT EXISTS (SELECT 1 FROM replaced_version)") == 1;
     }
 
     private void matchRows(KeyDatabase database, boolean hasReplacedKeys) {
+        if (!columns.keepsKeyColumns() && columns.mayHaveRewrittenKey(previousFormat)) {
+            database.executeResource("exclude-previous-keys.sql");
+        }
         if (columns.keepsPreviousKey() && !columns.keepsKeyColumns()) {
             acceptCandidates(database, "match-kept-keys.sql");
         }
@@ -242,7 +262,7 @@ final class MigrationMapper {
             database.executeResource("compute-contents.sql");
             acceptCandidates(
                     database, columns.areDuplicatesInterchangeable() ? "match-duplicates.sql" : "match-contents.sql");
-            if (columns.keepsKeyColumns() && columns.mayHaveRewrittenKey()) {
+            if (columns.keepsKeyColumns() && columns.mayHaveRewrittenKey(format)) {
                 acceptCandidates(database, "match-rewritten-keys.sql");
             }
         }

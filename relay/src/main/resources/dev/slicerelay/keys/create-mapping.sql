@@ -7,8 +7,9 @@ CREATE TABLE next_row (previous_key BLOB, key BLOB, content INTEGER);
 -- The old images of the records that have one reading count -1, and the new ones +1. So the sum for a row is its last version.
 CREATE TABLE key_write (previous_key BLOB, key BLOB, count INTEGER);
 CREATE TABLE content_write (previous_key BLOB, key BLOB, content INTEGER, count INTEGER);
--- Filled only if a rewrite may have changed the key. It has each reading of each record.
-CREATE TABLE written_version (previous_key BLOB, key BLOB, content INTEGER, count INTEGER, is_update INTEGER);
+-- Filled only if a rewrite may have changed either key. It has each reading of each record. An update is unchanged if it keeps
+-- the previous key and the content.
+CREATE TABLE written_version (previous_key BLOB, key BLOB, content INTEGER, count INTEGER, is_update INTEGER, is_unchanged INTEGER);
 CREATE TABLE ambiguous_content (content INTEGER PRIMARY KEY);
 -- Values that may have passed from one row to another.
 CREATE TABLE moved_previous_key (previous_key BLOB PRIMARY KEY) WITHOUT ROWID;

@@ -166,20 +166,24 @@ final class KeyEvidenceReader {
         Set<Integer> ids = new HashSet<>();
         after.fingerprint().leaves().forEach((leafId, leaf) -> {
             Leaf earlier = before.fingerprint().leaves().get(leafId);
-            if (earlier == null
-                    || earlier.fileNode() == leaf.fileNode()
-                    || after.table().hasSyntheticKey()) {
+            if (earlier == null || earlier.fileNode() == leaf.fileNode()) {
                 return;
             }
-            for (Column column : KeyFormat.forTable(after.table()).columns()) {
-                Attribute attribute = leaf.getAttribute(column.id());
-                Attribute previous = earlier.findAttributeByNumber(attribute.number());
-                if (previous == null || previous.version() != attribute.version()) {
-                    ids.add(column.id());
-                }
-            }
+            addAlteredKeyIds(before.table(), earlier, leaf, ids);
+            addAlteredKeyIds(after.table(), leaf, earlier, ids);
         });
         return ids;
+    }
+
+    /** Adds the key columns that {@code table} has in {@code leaf}, and that {@code otherLeaf} lacks or has in another version. */
+    private static void addAlteredKeyIds(Table table, Leaf leaf, Leaf otherLeaf, Set<Integer> ids) {
+        for (Column column : table.hasSyntheticKey() ? List.<Column>of() : table.getColumns(table.keyColumns())) {
+            Attribute attribute = leaf.getAttribute(column.id());
+            Attribute other = otherLeaf.findAttributeByNumber(attribute.number());
+            if (other == null || other.version() != attribute.version()) {
+                ids.add(column.id());
+            }
+        }
     }
 
     private static boolean hasOneRecordPerWrite(RecordLayouts layouts) {

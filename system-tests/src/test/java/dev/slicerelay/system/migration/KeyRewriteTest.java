@@ -52,7 +52,11 @@ class KeyRewriteTest {
                 UPDATE_ALL + "ALTER TABLE item ALTER id TYPE text USING 'x' || id;" + UPDATE_ALL,
                 "ALTER TABLE item ADD new_id int; UPDATE item SET new_id = substr(id, 2)::int;"
                         + "ALTER TABLE item ALTER new_id TYPE bigint USING 6 - new_id; ALTER TABLE item DROP id;"
-                        + "ALTER TABLE item RENAME new_id TO id; ALTER TABLE item ADD PRIMARY KEY (id)")) {
+                        + "ALTER TABLE item RENAME new_id TO id; ALTER TABLE item ADD PRIMARY KEY (id)",
+                "ALTER TABLE item ALTER id TYPE bigint USING 6 - id; ALTER TABLE item ADD code int; UPDATE item SET code = id;"
+                        + "ALTER TABLE item DROP CONSTRAINT item_pkey, ADD PRIMARY KEY (code)",
+                "ALTER TABLE item ALTER code TYPE int USING 6 - code; ALTER TABLE item ADD number text;"
+                        + "UPDATE item SET number = code; ALTER TABLE item DROP code, ADD PRIMARY KEY (number)")) {
             deliverSql(migration);
             for (Database office : offices) {
                 assertThat(office.queryRows("SELECT name FROM item WHERE shelf = name"))
