@@ -355,7 +355,7 @@ final class WorkExecutor {
                             dialect, bound, state.pending(), writer, () -> continueAfterDdl(bound, attempt)),
                     applier::applyCheckedChunk);
             ReferenceChanges references = migration.getReferenceChanges();
-            if (references.hasChanges()) {
+            if (references.hasRemovedKeys()) {
                 state.pending().queueWaitingChanges();
             }
             applier.finishChanges();

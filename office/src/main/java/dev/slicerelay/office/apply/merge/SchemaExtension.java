@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
+import org.sqlite.Function;
+import java.util.BitSet;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SchemaExtension {
     static final TableName EXCEPTION_TABLE = new TableName("", "_slicerelay_exception");
 
-    private static final String WRITTEN_TABLES = SqlText.OWN_PREFIX + "written_table";
+    private static final String RECORD_WRITE = SqlText.OWN_PREFIX + "record_write";
     /** The exceptions are copied through memory. */
     private static final long MAX_EXCEPTION_BYTES = 4L * 1024 * 1024;
 
@@ -98,20 +100,26 @@ final class SchemaExtension {
                         + " AND name NOT IN ('_slicerelay_schema', ?)",
                 result -> result.getString(1),
                 EXCEPTION_TABLE.name());
-        session.executeSql("CREATE TEMP TABLE " + WRITTEN_TABLES + " (table_index)");
+        // A trigger that wrote a row would count as the action of a foreign key, and get the write refused.
+        BitSet writtenTables = new BitSet();
+        Function.create(session.getConnection(), RECORD_WRITE, new Function() {
+            @Override
+            protected void xFunc() throws SQLException {
+                writtenTables.set(value_int(0));
+                result();
+            }
+        });
         session.executeSql("CREATE TEMP TABLE _slicerelay_previous_column AS " + selectColumns);
         for (int index = 0; index < tables.size(); index++) {
             for (Operation operation : Operation.values()) {
-                session.executeSql("CREATE TEMP TRIGGER " + WRITTEN_TABLES + "_" + operation + index + " AFTER "
-                        + operation
-                        + " ON main." + SqlText.quoteName(tables.get(index)) + " BEGIN INSERT INTO " + WRITTEN_TABLES
-                        + " SELECT " + index + " WHERE NOT EXISTS (SELECT 1 FROM " + WRITTEN_TABLES + "); END");
+                session.executeSql("CREATE TEMP TRIGGER " + RECORD_WRITE + "_" + operation + index + " AFTER " + operation
+                        + " ON main." + SqlText.quoteName(tables.get(index)) + " BEGIN SELECT " + RECORD_WRITE + "(" + index + "); END");
             }
         }
         long exceptionCount = session.queryLong("SELECT count(*) FROM " + EXCEPTION_TABLE.toSql());
         migrate.run();
-        for (int index : session.queryList("SELECT table_index FROM " + WRITTEN_TABLES, result -> result.getInt(1))) {
-            throw new MergeDeclinedException("the schema change writes rows of table " + tables.get(index));
+        if (!writtenTables.isEmpty()) {
+            throw new MergeDeclinedException("the schema change writes rows of table " + tables.get(writtenTables.nextSetBit(0)));
         }
         if (session.hasRows("SELECT * FROM _slicerelay_previous_column EXCEPT " + selectColumns)
                 || session.queryLong("SELECT count(*) FROM " + EXCEPTION_TABLE.toSql()) != exceptionCount) {

@@ -45,14 +45,12 @@ public final class ReferenceChanges {
         return keys;
     }
 
-    /** Returns whether a foreign key is added or removed, or one of its tables is renamed. */
-    public boolean hasChanges() {
-        return keys.size() != storedKeys.size()
-                || keys.entrySet().stream().anyMatch(entry -> {
-                    ForeignKey previous = storedKeys.get(entry.getKey());
-                    return previous == null
-                            || !listTableNames(stored, previous).equals(listTableNames(schema, entry.getValue()));
-                });
+    /** Returns whether a foreign key is removed, or one of its tables is renamed. An added one unblocks no change. */
+    public boolean hasRemovedKeys() {
+        return storedKeys.entrySet().stream().anyMatch(entry -> {
+            ForeignKey key = keys.get(entry.getKey());
+            return key == null || !listTableNames(stored, entry.getValue()).equals(listTableNames(schema, key));
+        });
     }
 
     private static List<String> listTableNames(Schema schema, ForeignKey key) {

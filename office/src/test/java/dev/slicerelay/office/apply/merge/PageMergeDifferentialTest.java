@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.jdbc.ConcurrentWriter;
@@ -55,6 +56,12 @@ class PageMergeDifferentialTest {
     @MethodSource("listSeeds")
     void mergeBesideLocalWritesStoresWhatSqlStoresAfterThem(int seed, @TempDir Path directory) throws SQLException {
         compareOffices(seed, directory, Mode.CONCURRENT);
+    }
+
+    /** In this sequence, a delivery adds a table and its foreign keys while an update is retained. */
+    @Test
+    void additiveMigrationBesideARetainedUpdateStoresWhatSqlStores(@TempDir Path directory) throws SQLException {
+        compareOffices(27, directory, Mode.CONCURRENT);
     }
 
     @ParameterizedTest
