@@ -108,9 +108,12 @@ final class MigrationMapper {
 
     private boolean isSumEmpty(Function<RowVersion, byte @Nullable []> getKey) {
         long[] sum = {
-            evidence.streamPreviousRows().mapToLong(row -> hashVersion(row, getKey)).sum()
+            evidence.streamPreviousRows()
+                            .mapToLong(row -> hashVersion(row, getKey))
+                            .sum()
                     + evidence.streamWrites()
-                            .mapToLong(write -> hashVersion(write.newVersion(), getKey) - hashVersion(write.oldVersion(), getKey))
+                            .mapToLong(write ->
+                                    hashVersion(write.newVersion(), getKey) - hashVersion(write.oldVersion(), getKey))
                             .sum()
         };
         rows.scanImages(tableIndex, image -> sum[0] -= hashVersion(parser.apply(image), getKey));
@@ -225,7 +228,9 @@ final class MigrationMapper {
             boolean isUpdate = versions.size() == 2;
             boolean isUnchanged = isUpdate
                     && versions.getFirst().contentHash() == versions.getLast().contentHash()
-                    && Arrays.equals(versions.getFirst().previousKey(), versions.getLast().previousKey());
+                    && Arrays.equals(
+                            versions.getFirst().previousKey(),
+                            versions.getLast().previousKey());
             for (int index = 0; index < versions.size(); index++) {
                 RowVersion version = versions.get(index);
                 database.executeUpdate(
@@ -234,7 +239,8 @@ final class MigrationMapper {
                         version.key(),
                         version.contentHash(),
                         write.getCount(index),
-                        isUpdate, isUnchanged);
+                        isUpdate,
+                        isUnchanged);
             }
         });
         evidence.streamAmbiguousContents()

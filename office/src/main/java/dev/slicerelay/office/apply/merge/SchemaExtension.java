@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import org.sqlite.Function;
-import java.util.BitSet;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -15,12 +13,14 @@ import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.Function;
 
 /**
  * The tables, columns and indexes that a delivery adds. They must precede the merge of their rows, in the same commit. So SQLite runs
@@ -112,14 +112,16 @@ final class SchemaExtension {
         session.executeSql("CREATE TEMP TABLE _slicerelay_previous_column AS " + selectColumns);
         for (int index = 0; index < tables.size(); index++) {
             for (Operation operation : Operation.values()) {
-                session.executeSql("CREATE TEMP TRIGGER " + RECORD_WRITE + "_" + operation + index + " AFTER " + operation
-                        + " ON main." + SqlText.quoteName(tables.get(index)) + " BEGIN SELECT " + RECORD_WRITE + "(" + index + "); END");
+                session.executeSql("CREATE TEMP TRIGGER " + RECORD_WRITE + "_" + operation + index + " AFTER "
+                        + operation + " ON main." + SqlText.quoteName(tables.get(index)) + " BEGIN SELECT "
+                        + RECORD_WRITE + "(" + index + "); END");
             }
         }
         long exceptionCount = session.queryLong("SELECT count(*) FROM " + EXCEPTION_TABLE.toSql());
         migrate.run();
         if (!writtenTables.isEmpty()) {
-            throw new MergeDeclinedException("the schema change writes rows of table " + tables.get(writtenTables.nextSetBit(0)));
+            throw new MergeDeclinedException(
+                    "the schema change writes rows of table " + tables.get(writtenTables.nextSetBit(0)));
         }
         if (session.hasRows("SELECT * FROM _slicerelay_previous_column EXCEPT " + selectColumns)
                 || session.queryLong("SELECT count(*) FROM " + EXCEPTION_TABLE.toSql()) != exceptionCount) {
