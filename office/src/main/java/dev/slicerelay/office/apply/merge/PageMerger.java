@@ -133,7 +133,11 @@ public final class PageMerger {
     private PreparedMerge prepareMerge(
             MergeRequest request, Map<Integer, String> declinedTables, long catalogVersion, SortSpace space)
             throws IOException, SQLException {
-        boolean maySplit = isFirstAttempt && !hasDeclinedSplit && request.migrate() == null;
+        // An office that has exceptions would probably leave rows of a later segment to SQL.
+        boolean maySplit = isFirstAttempt
+                && !hasDeclinedSplit
+                && request.migrate() == null
+                && request.pending().get().listTables().isEmpty();
         isFirstAttempt = false;
         isAttemptSplit = false;
         request.remainderWriter().discardChanges();

@@ -130,6 +130,10 @@ class SegmentedMergeTest {
 
         assertThat(office.queryRows("SELECT id FROM product ORDER BY id")).containsExactly("1", "2");
         assertThat(office.getDatabase().getReport().retainedCount()).isOne();
+        office.restartOffice();
+        assertThat(deliverChanges(List.of("+kind|3|pots|null", "+product|3|c|cup|3"), () -> {})
+                        .countCommittedSegments())
+                .isOne();
     }
 
     @Test
