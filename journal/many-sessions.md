@@ -63,3 +63,22 @@ is needed for a fraction of a second. A live row now keeps its image in place of
 
 A move's batch also has the live changes of its 20 ms, so most uninvolved offices had an entry in it, and each read all 10,000 blocks on its link's thread. A bitmap of slots for each 128 blocks
 and kind of mask skips nearly all of them. The uninvolved offices' median lag during a move fell from 250–500 ms to 165 ms. Their p99 is the closure's duration plus about 0.3 s, and did not change.
+
+## An overload that did not end
+
+Twelve busy loops shared the benchmark's cores for 20 s. Thirty seconds later p99 lag was still 24 s. Beyond 11 s of lag the ring of decoded rows missed, and collections cleared each batch's list before enough
+offices had read it. A row then cost 5 µs in place of 2, which is more than the cores have at peak load. One pass over a thread's sessions also took seconds, and in an earlier run 910 offices were disconnected for silence.
+
+| Option | Outcome |
+|---|---|
+| Deliveries in slices of 10 ms, with I/O and timers between them | Kept. The longest silence was 1.5 s under the busy loops, and no office was disconnected. It did not end the overload. |
+| A ring and lists for all 45 s | Not built. They would take hundreds of MB, and each office would still read memory that has left the caches. |
+| The office that is furthest behind goes first, and its delivery ends at the next multiple of 32,768 entries | Kept. It applies only after a thread has had a backlog for a second, so a slow office still gets fewer, larger deliveries. |
+
+| p99 lag in each 10 s, from the start of the busy loops; 2,500 offices, 7,000 changes a second | | | | | | |
+|---|---|---|---|---|---|---|
+| Slices only | 8.7 | 15.9 | 19.7 | 14.8 | 13.5 | 14.7 s |
+| With shared intervals | 8.7 | 14.1 | 10.2 | 0.6 | 0.5 | 1.1 s |
+
+That is one run each, while the host took 28 to 50% of the processors, more in the first row. With 5,000 offices at peak load and half of the processors taken, the relay never caught up, also without the loops:
+it had one core, and needs 2.2. Once the lag passes 45 s, each office needs a scan.

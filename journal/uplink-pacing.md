@@ -122,3 +122,8 @@ This explains the rate and the rarity, but no trace of such a move exists, and i
 | The lower quartile of the last 128 delays without transfers counts as base | The cause itself ends after some seconds without transfers. A shorter history would take the queue of a relay that started a second earlier for the base. |
 
 The added transfer does not restore a relay's share while the others keep the uplink full: after 4 s it had 5 of 45 transfers. That costs no time, since it takes the whole uplink once they end.
+
+With those changes the rig ran once at 300 Mbit/s, with the round trip raised from 1 to 40 ms, while the host took half of the processors. The base followed the route, but the moves took 25 and 24 s where the bytes need 8.
+Pings were 100 ms late, the forwarder was starved too, and windows of one or two measured almost no rate, because a transfer counts only after five steps without a wait. So a second fixed point exists under noise.
+A relay now remembers the rate that the uplink has carried, and always admits the transfers that reach it without a queue: five for a third of 1 Gbit/s. That is tested in the model only.
+Counting every step after a transfer's first five would raise all windows, as the rejected change did, and was not tried without real machines.

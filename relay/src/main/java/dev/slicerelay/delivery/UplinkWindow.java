@@ -29,7 +29,20 @@ final class UplinkWindow {
     /** The rate of new transfers is unknown for this long, so one pause of the relay would shrink the window. */
     private static final long START_NANOS = Duration.ofMillis(300).toNanos();
 
+    /** The proven rate is an average over about ten measurements. */
+    private static final double AVERAGE_WEIGHT = 0.1;
+
+    /** The proven rate halves in about a minute of measurements, and with each one whose delay is this long. */
+    private static final double PROVEN_RATE_DECAY = 0.9994;
+
+    private static final long SEVERE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
     private final int inFlightBytes;
+    private double averageBytesPerSecond;
+
+    /** What the uplink has recently carried for this relay. The transfers that reach it without a queue are always admitted. */
+    private double provenBytesPerSecond;
+
     private double transferCount = INITIAL_TRANSFER_COUNT;
     private long nextDecreaseNanos;
 
@@ -70,6 +83,7 @@ final class UplinkWindow {
         double minCount = 1 + bytesPerSecond * (baseSeconds + MAX_DELAY_SECONDS) / inFlightBytes;
         double nextCount =
                 Math.max(1 + factor * sendingCount, Math.min(Math.max(transferCount, SAFE_TRANSFER_COUNT), minCount));
+        nextCount = Math.max(nextCount, updateProvenCount(estimate, bytesPerSecond));
         fullSinceNanos = sendingCount < getTransferCount() ? nowNanos : fullSinceNanos;
         nextDecreaseNanos = 2 * sendingCount < transferCount ? nowNanos + START_NANOS : nextDecreaseNanos;
         boolean isDue = nextCount < transferCount
@@ -81,5 +95,14 @@ final class UplinkWindow {
             nextDecreaseNanos = factor < 1 ? nowNanos + 2 * estimate.getRoundTripNanos() : nextDecreaseNanos;
             fullSinceNanos = nowNanos;
         }
+    }
+
+    /** Returns the number of transfers that carry the proven rate. Pauses of the relay would otherwise keep its window at one or two. */
+    private double updateProvenCount(UplinkDelay.Estimate estimate, double bytesPerSecond) {
+        averageBytesPerSecond += AVERAGE_WEIGHT * (bytesPerSecond - averageBytesPerSecond);
+        provenBytesPerSecond = Math.max(
+                averageBytesPerSecond,
+                provenBytesPerSecond * (estimate.delayNanos() > SEVERE_DELAY_NANOS ? 0.5 : PROVEN_RATE_DECAY));
+        return Math.min(SAFE_TRANSFER_COUNT, 1 + provenBytesPerSecond * estimate.baseNanos() / 1e9 / inFlightBytes);
     }
 }

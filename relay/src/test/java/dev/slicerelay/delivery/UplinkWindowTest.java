@@ -77,6 +77,29 @@ class UplinkWindowTest {
         assertThat(runRounds(windows, 125e6, 100).utilization()).isGreaterThan(0.85);
     }
 
+    @Test
+    void keepsTheRateThatTheUplinkHasCarriedThroughRepeatedPauses() {
+        List<UplinkWindow> windows = createWindows(1);
+        runRounds(windows, 125e6, 100);
+
+        for (int pause = 0; pause < 20; pause++, nowNanos += 10 * ROUND_NANOS) {
+            UplinkWindow window = windows.getFirst();
+            window.adaptSize(new UplinkDelay.Estimate(40_000_000, 300_000_000), window.getTransferCount(), 0, nowNanos);
+        }
+
+        assertThat(runRounds(windows, 125e6, 1).utilization()).isGreaterThan(0.95);
+    }
+
+    @Test
+    void forgetsThatRateOnAMuchSlowerUplink() {
+        List<UplinkWindow> windows = createWindows(3);
+        runRounds(windows, 125e6, 200);
+
+        runRounds(windows, 2.5e6, 300);
+
+        assertThat(windows).allMatch(window -> window.getTransferCount() == 1);
+    }
+
     /** A pause of the relay delays its pings and stops its transfers. */
     private void collapseWindow(UplinkWindow window) {
         nowNanos += 10 * ROUND_NANOS;
