@@ -67,6 +67,9 @@ public final class SetStore implements OfficeSets {
     /** Estimates the length of {@link #retired}. */
     private long retiredCount;
 
+    /** The value of {@link #retiredCount} after the last {@link #reclaimSets}. */
+    private long deferredCount;
+
     public SetStore(PagedMemory memory) {
         heap = new BlockHeap(memory);
         reclaimer = heap.createAllocator();
@@ -481,12 +484,16 @@ public final class SetStore implements OfficeSets {
 
     /**
      * Frees sets without references. No horizon needs them, because a change set has no set ids. Freeing all sets that a move has
-     * replaced would delay the next batch, so each call frees a fraction of a long queue.
+     * replaced would delay the next batch, so each call frees a fraction of a long queue. It also frees as many older sets as
+     * were retired since the last call, so that consecutive moves do not accumulate.
      */
     public void reclaimSets() {
         reclaimCount++;
-        long maxCount = MIN_RECLAIMED_SET_COUNT + retiredCount / RECLAIMED_FRACTION_DIVISOR;
+        long maxCount = MIN_RECLAIMED_SET_COUNT
+                + retiredCount / RECLAIMED_FRACTION_DIVISOR
+                + Math.min(deferredCount, retiredCount - deferredCount);
         retiredCount = Math.max(0, retiredCount - maxCount);
+        deferredCount = retiredCount;
         for (long remaining = maxCount; remaining > 0; remaining -= Prefetcher.GROUP_SIZE) {
             drainedSets.clear();
             retired.drainItems(Long.MAX_VALUE, Prefetcher.GROUP_SIZE, set -> drainedSets.add((int) set));

@@ -178,6 +178,21 @@ class SetUnionTest {
         assertThat(memory.getAllocatedBytes()).isLessThan(2 * allocatedBytes);
     }
 
+    @Test
+    void consecutiveLargeBatchesReuseTheirSets() {
+        sets.setSlotLimit(1500);
+        long allocatedBytes = 0;
+        for (int batch = 0; batch < 10; batch++) {
+            for (int index = 0; index < 50_000; index++) {
+                sets.releaseSet(
+                        createUnion(SetStore.getSingleton(index % 1000), SetStore.getSingleton(1000 + index / 1000)));
+            }
+            sets.reclaimSets();
+            allocatedBytes = batch == 0 ? memory.getAllocatedBytes() : allocatedBytes;
+        }
+        assertThat(memory.getAllocatedBytes()).isLessThan(3 * allocatedBytes);
+    }
+
     /** The versions reuse each other's ids, and outnumber the capacity of {@link SharedBitmaps}. */
     @Test
     void unionHasThePresentMembersOfSharedSets() {
