@@ -20,6 +20,9 @@ final class Attempt {
 
     final Set<Integer> disprovenOperations = new HashSet<>();
 
+    /** The operations with a reference that may yet be proven for the write's position. */
+    final Set<Integer> deferredOperations = new HashSet<>();
+
     /** What the plan relies on. */
     final List<Proof> proofs = new ArrayList<>();
 

@@ -94,6 +94,7 @@ final class AttemptPlanner {
 
     private void planAttempt(DeviceBatch batch, Attempt attempt, boolean acceptsProofs) throws SQLException {
         attempt.proofs.clear();
+        attempt.deferredOperations.clear();
         OfficeWrite write = attempt.write;
         try {
             if (write.isOversized()) {
@@ -144,11 +145,13 @@ final class AttemptPlanner {
         Test test;
         if (past == Answer.YES) {
             test = acceptProof(means, parent, false);
-        } else if (!parent.readsChildren()
-                || (means.refusal != null && means.refusal.exhaustedOperations().contains(operation))) {
+        } else if (!parent.readsChildren()) {
             test = past == Answer.LATER ? Test.PROVISIONAL : Test.COMPLETE;
         } else {
             test = askAtHead(means, parent, past == Answer.LATER);
+        }
+        if (test == Test.PROVISIONAL && (past == Answer.LATER || past == Answer.YES)) {
+            attempt.deferredOperations.add(operation);
         }
         return new Verdict(test, past == Answer.NO);
     }

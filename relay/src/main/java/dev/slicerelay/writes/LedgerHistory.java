@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -37,6 +38,8 @@ public final class LedgerHistory implements SliceHistory {
     /** The most batches that an answer without a search undoes. */
     private static final int MAX_QUICK_BATCH_COUNT = 512;
 
+    private static final int MAX_UNCACHED_BATCH_COUNT = 32;
+
     /** This many questions about one old position are a backlog, for which a catch-up is cheaper than the source's tests. */
     private static final int BACKLOG_QUESTION_COUNT = 100;
 
@@ -51,6 +54,13 @@ public final class LedgerHistory implements SliceHistory {
             .maximumSize(10_000)
             .expireAfterWrite(Duration.ofSeconds(5))
             .build();
+
+    /** The questions about old positions whose rows qualified. A backlog repeats them, and each would undo hundreds of batches. */
+    private final Cache<Question, Long> provenDefinitionIds = Caffeine.newBuilder()
+            .maximumSize(50_000)
+            .expireAfterWrite(Duration.ofSeconds(30))
+            .build();
+
     private final Cache<Long, BitSet> alwaysSelectedTables =
             Caffeine.newBuilder().maximumSize(2).build();
 
@@ -166,7 +176,14 @@ public final class LedgerHistory implements SliceHistory {
         boolean isSliceEnough = !question.needsSelection()
                 || findAlwaysSelectedTables(definition).get(row.table);
         Start start = new Start(question.officeId(), question.position(), definition.id(), row.table);
-        Answer answer = findQualification(ledger, start, row.key, isSliceEnough, maySearch);
+        boolean isOld = ledger.getHead().horizon() - start.position.horizon() > MAX_UNCACHED_BATCH_COUNT;
+        Answer answer = Answer.YES;
+        if (!isOld || !Objects.equals(provenDefinitionIds.getIfPresent(question), definition.id())) {
+            answer = findQualification(ledger, start, row.key, isSliceEnough, maySearch);
+            if (isOld && answer == Answer.YES && !ledger.hasSuccessor()) {
+                provenDefinitionIds.put(question, definition.id());
+            }
+        }
         // The key may have gone to another row.
         return answer == Answer.YES
                         && ledger.isRowNewer(row.table, row.key, start.position.horizon())

@@ -318,11 +318,18 @@ final class WriteTransaction {
 
     private boolean tryReject(DeviceBatch batch, Attempt attempt, Failure failure) throws SQLException {
         boolean isTimeout = failure.state().equals(SqlStates.QUERY_CANCELED);
-        if (failure.isRefusal() && requireNonNull(attempt.plan).dependsOnProof()) {
+        Integer exhausted = failure.step() == null || failure.hasOmittedRows()
+                ? null
+                : Integer.valueOf(failure.step().getOperation());
+        // As in the source's own attempts, a check must fail twice.
+        boolean isFinal = exhausted != null
+                && batch.decidedCount == 0
+                && batch.refusal != null
+                && batch.refusal.exhaustedOperations().contains(exhausted)
+                && !attempt.deferredOperations.contains(exhausted);
+        if (failure.isRefusal() && requireNonNull(attempt.plan).dependsOnProof() && !isFinal) {
             batch.obstacle = Obstacle.UNPROVEN;
-            if (failure.step() != null && !failure.hasOmittedRows()) {
-                batch.exhaustedOperation = failure.step().getOperation();
-            }
+            batch.exhaustedOperation = exhausted;
         } else if (SqlStates.isContention(failure.state())) {
             batch.obstacle = Obstacle.LOCKED;
         } else if (isTimeout && !(batch.mayTimeOut && batch.decidedCount == 0)) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.ComponentFinder;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
@@ -296,9 +297,29 @@ public final class MembershipSql {
                 return table + join;
             }
             boundedStepCount++;
+            String children = formatIndexedJoin(step.key, next, alias).orElse(join);
             // Partitions repeat row ids. IS TRUE keeps the outer query from the index of all children.
-            return table + next + ".ctid = ANY (slicerelay.limit_rows(ARRAY(SELECT ctid " + table + join + " LIMIT "
+            return table + next + ".ctid = ANY (slicerelay.limit_rows(ARRAY(SELECT ctid " + table + children + " LIMIT "
                     + (MAX_CHILD_COUNT + 1) + "), " + MAX_CHILD_COUNT + ")) AND (" + join + ") IS TRUE";
+        }
+
+        /**
+         * Returns the join with an order that only the child's index has, if the key allows that. With few parents, a plain join and a
+         * limit make the planner scan the table, which for a rare parent is all of it.
+         */
+        private Optional<String> formatIndexedJoin(ForeignKey key, String childAlias, String parentAlias) {
+            SourceColumn child = getColumn(key.childTable(), key.childColumns().getFirst());
+            SourceColumn parent =
+                    getColumn(key.parentTable(), key.parentColumns().getFirst());
+            boolean hasPlainEquality = Stream.of(child, parent)
+                            .allMatch(column -> column.replicated().kind() == ValueKind.INTEGER)
+                    || (child.type().name().equals(parent.type().name())
+                            && parent.type().name().matches("text|character varying|varchar|uuid")
+                            && child.collation().equals(parent.collation()));
+            String column = childAlias + "." + quoteIdentifier(child.name());
+            return Optional.of(column + " = ANY (ARRAY[" + parentAlias + "." + quoteIdentifier(parent.name()) + "])"
+                            + formatReferenceFilter(key) + " ORDER BY " + column)
+                    .filter(_ -> hasPlainEquality && key.childColumns().size() == 1);
         }
 
         /** Visits rows by their physical ids. A row that changes meanwhile is missed, so the caller repeats a failed test. */

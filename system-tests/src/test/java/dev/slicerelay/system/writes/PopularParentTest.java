@@ -25,7 +25,7 @@ class PopularParentTest {
             CREATE TABLE review (branch_id int REFERENCES branch, product_code text REFERENCES product (code));
             CREATE INDEX ON sale_line (product_id);
             INSERT INTO branch VALUES (1), (2);
-            INSERT INTO product VALUES (1, 'a'), (2, 'b'), (3, 'c');
+            INSERT INTO product VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd');
             INSERT INTO sale VALUES (1, 1), (2, 2);
             INSERT INTO sale_line SELECT -number, 2, 1 + number % 3 FROM generate_series(1, 15000) number;
             INSERT INTO sale_line (sale_id, product_id) VALUES (1, 1), (1, 2), (1, NULL);
@@ -76,6 +76,7 @@ class PopularParentTest {
         office.stop();
         insertWrite(local, "present", formatLine(1));
         insertWrite(local, "foreign", formatLine(3));
+        insertWrite(local, "unused", formatLine(4));
         insertWrite(local, "update", formatChange(1));
         insertWrite(local, "foreign-update", formatChange(3));
         insertWrite(local, "past-update", formatChange(2));
@@ -94,6 +95,7 @@ class PopularParentTest {
                 .containsExactly(
                         "present applied",
                         "foreign forbidden_reference",
+                        "unused forbidden_reference",
                         "update applied",
                         "foreign-update forbidden_reference",
                         "past-update forbidden_reference",
