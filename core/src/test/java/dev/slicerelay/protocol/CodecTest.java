@@ -145,7 +145,7 @@ class CodecTest {
                 .isEqualTo(message);
     }
 
-    private static List<Message> generateMessages(Random random) {
+    static List<Message> generateMessages(Random random) {
         return Stream.of(
                         generateAccessMessages(random),
                         generateConnectionMessages(random),

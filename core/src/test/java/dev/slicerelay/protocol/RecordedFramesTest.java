@@ -5,23 +5,32 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Release;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.Message.Hello;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Frames that the released programs encoded. The text of a recorded constant is its name, and most numbers are distinct. */
+/**
+ * Frames that the released programs encoded. The first ones have the same values in each release since 0.3.0: the text of a constant is its name,
+ * and most numbers are distinct. From 0.4.0 on, a frame of every message type follows.
+ */
 class RecordedFramesTest {
     private static final Position POSITION = new Position(1, 200, 30_000);
+    private static final int COMMON_FRAME_COUNT = 32;
 
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0"})
@@ -121,6 +130,31 @@ class RecordedFramesTest {
         }
     }
 
+    @Test
+    void encodesVersion5AsItsFirstReleaseDid() throws IOException {
+        for (byte[] body : readBodies("0.4.0")) {
+            Message message = MessageCodec.decodeMessage(body, 5);
+            assertThat(MessageCodec.encodeMessage(message, 5))
+                    .as(message.toString())
+                    .isEqualTo(body);
+        }
+    }
+
+    /** Writes the file of this release if the system property {@code recordFrames} is true. */
+    @AfterAll
+    static void recordFrames() throws IOException {
+        if (!Boolean.getBoolean("recordFrames")) {
+            return;
+        }
+        Stream<String> frames = Stream.concat(
+                        readMessages("0.4.0", 5).stream(), CodecTest.generateMessages(new Random(0)).stream())
+                .map(message -> message.getClass().getSimpleName() + " "
+                        + HexFormat.of().formatHex(MessageCodec.encodeMessage(message)));
+        String heading = "# Frame bodies that release " + Release.VERSION + " encoded, in hexadecimal.";
+        Path file = Path.of("src/test/resources/dev/slicerelay/protocol/frames-" + Release.VERSION + ".txt");
+        Files.write(file, Stream.concat(Stream.of(heading), frames).toList());
+    }
+
     /** A relay therefore encodes a chunk once for the offices of both releases. */
     @Test
     void encodesChunksEquallyInBothVersions() throws IOException {
@@ -149,6 +183,7 @@ class RecordedFramesTest {
 
     private static List<Message> readMessages(String release, int version) throws IOException {
         return readBodies(release).stream()
+                .limit(COMMON_FRAME_COUNT)
                 .map(body -> MessageCodec.decodeMessage(body, version))
                 .toList();
     }
