@@ -33,3 +33,6 @@ commit. The machine was shared, and its host took up to 40% of the processors.
 A move exceeds the limit, so it costs one pass over the chunks' headers. The worst case is a delivery just below the limit. The wrong guess was that
 72,000 small objects would not matter: with a young generation of 3 MB and only the first compiler tier, a map and a list of them are the likely reason that the
 delivery's CPU doubled. Entries are now formatted while they are written, from packed keys. The medians still differ by 0.3 s, within a noise of the same size.
+
+Three later alternating runs were less noisy. The gain of 72,000 rows took 0.62–0.68 s without the log and 0.83–0.95 s with it, and its loss 0.60–0.64 s and 0.77–0.83 s. That is 0.2 s, or
+3 µs an entry, so a delivery just below the limit costs about 30% more. A move does not.

@@ -23,6 +23,57 @@ FTS5, 1.1 to 1.2 s for the expression index and nothing measurable for the parti
 once the code is compiled. FTS5 also writes 150 MB of temporary files, since each of its pages is journaled and passes through the overlay.
 The host's speed varied twofold within minutes, so these ratios are rough.
 
+The partial index of that table matched no row. [The manual](../docs/performance.md#what-a-move-costs-one-office) has a later series, with one that does. In it, the
+median plain merge took 1.5 s for a gain and 1.2 s for a loss, so the aim for FTS5 was 3.8 s and 3.2 s. Its medians were 3.8 s and 3.6 s. A profile of six moves shows what remains:
+
+| Part of an FTS5 move | Seconds |
+|---|---|
+| SQLite's own work for the index | 0.9 |
+| Its system calls, for the rollback and statement journals: 130 to 160 MB in writes of at most a page | 0.3 |
+| Committing 25 to 34 MB through the WAL, under the write lock | 0.1 |
+
+The journals could be buffered in the VFS. The WAL's pages are mostly those of the table `_docsize`, of which scattered keys change nearly every leaf. SQLite changes a page in place, so
+writing them before the lock would mean moving each b-tree's pages to new numbers. Neither is built.
+
+## Applications that write meanwhile
+
+A till inserted a sale every 5 ms, with an indexed foreign key to `product`, and 170 of the leaving products had sales. Each figure is one run.
+
+| Loss of 483,000 rows | Before: CPU; longest wait; failed writes | After |
+|---|---|---|
+| A delete trigger that writes a replicated table | 56 s; over 5 s; 5 | 28 s; 0.34 s; 0 |
+| FTS5 | 5.1 s; 2.3 s; 0 | 3.0 s; 0.13 s; 0 |
+
+The remainder had read the index of the sales, so every sale invalidated it, and it ran again under the lock.
+
+| Option | Outcome |
+|---|---|
+| Repeat it without the lock | Built, for up to two more runs. It helps only with an occasional writer. |
+| **Check new children against the result** | Chosen. It is exact if no trigger can read that table, which `EXPLAIN` shows. |
+| Replay the application's rows onto the overlay | Rejected without a build. A trigger that refuses a row because of a local table would miss a row written meanwhile. |
+| Never take the lock for long | Rejected. A busy till could then keep removals from ever arriving. |
+
+So a till that keeps selling the rows that leave, or writes what the triggers use, still gets the lock. That is a known issue.
+
+The remainder's new pages now come from space that no snapshot uses, and are written before the lock. With a trigger that fills a column of its own table, the WAL fell from 109 to 77 MB, and
+the longest wait from 0.53 to 0.33 s. The wrong guess was that this would cover FTS5, whose WAL fell only from 30 to 25 MB. Appending those pages would have been simpler, but the file
+would then grow with every move.
+
+## Many refused rows
+
+A trigger that refused 300,000 inserts cost 29 s of CPU. The merge first replays triggers, and gives the table up after 32,768 refusals.
+
+| Part, from two profiles | Before | After |
+|---|---|---|
+| The replay. Each refusal rolled back to a savepoint, which makes SQLite parse the schema again after DDL in the transaction. | 8.6 s | 0.9 s |
+| Extracting SQLite's message with a regular expression, also in the following retry | 5.9 s | 0.6 s |
+| Saving the exceptions. A hash for each was written by a statement of its own. | 4.6 s | 3.8 s |
+| Storing the pending changes. Avoiding their statement journal gained nothing measurable. | 5.2 s | 5.5 s |
+| The whole delivery | 29 s | 17 s |
+
+The same inserts into the pending tables take 3.5 s in bare SQLite on that machine. About 4 s are the refused statements, of which the driver's exceptions are a large part. So this design
+cannot get below about 10 s there.
+
 ## How SQL can see the merged pages
 
 | Option | Outcome |
