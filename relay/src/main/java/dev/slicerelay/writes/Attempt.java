@@ -23,6 +23,9 @@ final class Attempt {
     /** The operations with a reference that may yet be proven for the write's position. */
     final Set<Integer> deferredOperations = new HashSet<>();
 
+    /** The ids of the tables whose rows it has named under a bounded test, without asking the ledger about its head. */
+    final Set<Long> boundedParentIds = new HashSet<>();
+
     /** What the plan relies on. */
     final List<Proof> proofs = new ArrayList<>();
 

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class AttemptPlanner {
     private final SliceHistory history;
     private final ProofVerifier verifier;
     private final Map<Long, NameScope> scopes = new HashMap<>();
+
+    /** The tables for whose rows a bounded test has not been enough. A proof at the head delays the commit, so only they get one. */
+    private final Set<Long> popularTableIds = new HashSet<>();
 
     /** Where the ledger was before the last planning. */
     private Position head = Position.NONE;
@@ -85,6 +89,15 @@ final class AttemptPlanner {
                 }
             }
         }
+    }
+
+    long getLastWaitNanos() {
+        return verifier.getLastWaitNanos();
+    }
+
+    /** Records that the source has refused {@code attempt} without reading all children. */
+    void recordOmission(Attempt attempt) {
+        popularTableIds.addAll(attempt.boundedParentIds);
     }
 
     /** See {@link ProofVerifier#findInvalidProofs}. {@code proofs} are from the last planning. */
@@ -180,6 +193,10 @@ final class AttemptPlanner {
     private Test askAtHead(Means means, Parent parent, boolean awaitsPastAnswer) {
         if (parent.values.isEmpty()) {
             return Test.COMPLETE;
+        }
+        if (!popularTableIds.contains(parent.reference.parentId())) {
+            means.attempt.boundedParentIds.add(parent.reference.parentId());
+            return Test.PROVISIONAL;
         }
         Refusal refusal = means.refusal;
         // The ledger then also has the device's earlier writes.

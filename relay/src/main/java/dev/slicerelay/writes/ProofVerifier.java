@@ -41,6 +41,8 @@ final class ProofVerifier {
     /** The last head after which the journal was of no use. */
     private @Nullable Position unreadableHead;
 
+    private long lastWaitNanos;
+
     /** Transaction ids from {@code first} to before {@code end}, with their epochs. */
     private record IdRange(long first, long end) {
         /** An {@code xmin} has 32 bits, so a very old version may count as included. */
@@ -55,6 +57,11 @@ final class ProofVerifier {
     ProofVerifier(Connection connection, SliceHistory history) {
         this.connection = connection;
         this.history = history;
+    }
+
+    /** Returns how long the last {@link #findInvalidProofs} spent on the journal and the ledger. */
+    long getLastWaitNanos() {
+        return lastWaitNanos;
     }
 
     boolean isLedgerLagging() {
@@ -88,6 +95,7 @@ final class ProofVerifier {
                     : history.isSameRow(proof.question()));
         }
         unsettled.addAll(doubts.misnamed);
+        lastWaitNanos = System.nanoTime() - nowNanos;
         return unsettled;
     }
 

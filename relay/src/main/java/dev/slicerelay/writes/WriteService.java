@@ -134,7 +134,9 @@ public final class WriteService implements WriteSink, AutoCloseable {
             List<DeviceBatch> batches = new ArrayList<>();
             counts.forEach((submission, count) -> batches.add(submission.createBatch(count)));
             Long epoch = session.decideWrites(batches);
-            boolean wasFast = System.nanoTime() - startNanos < FAST_TRANSACTION_TIME.toNanos();
+            // In the shared lane, one wait for the ledger serves many devices.
+            boolean wasFast =
+                    System.nanoTime() - startNanos - session.getLastWaitNanos() < FAST_TRANSACTION_TIME.toNanos();
             for (int index = 0; index < batches.size(); index++) {
                 if (epoch == null) {
                     requeueSubmission(submissions.get(index), Duration.ZERO);

@@ -70,6 +70,11 @@ final class WriteSession implements AutoCloseable {
         }
     }
 
+    /** Returns the part of the last transaction's time that was due to the relay's lag, and not to its writes. */
+    long getLastWaitNanos() {
+        return open == null ? 0 : open.planner.getLastWaitNanos();
+    }
+
     @SuppressWarnings("ReferenceEquality")
     private Open getOpenSession() throws UnavailableException {
         try {

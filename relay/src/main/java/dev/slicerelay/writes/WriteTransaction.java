@@ -330,6 +330,9 @@ final class WriteTransaction {
         if (failure.isRefusal() && requireNonNull(attempt.plan).dependsOnProof() && !isFinal) {
             batch.obstacle = Obstacle.UNPROVEN;
             batch.exhaustedOperation = exhausted;
+            if (failure.hasOmittedRows()) {
+                planner.recordOmission(attempt);
+            }
         } else if (SqlStates.isContention(failure.state())) {
             batch.obstacle = Obstacle.LOCKED;
         } else if (isTimeout && !(batch.mayTimeOut && batch.decidedCount == 0)) {
