@@ -80,3 +80,37 @@ The aim of 0.3 s on 8 cores is missed. What remains is the parents' counters (35
 design that would avoid those writes is in [unions of unions](nested-unions.md#the-design-to-try-next). A process's first move still takes 9 CPU-seconds if nothing has warmed the compiler.
 
 A territory move costs about 0.9 µs of CPU for each moved row. A third of that replaces one office by another in a product's multiset, which is a cache miss for each order line.
+
+## A third pass: one array of shared bitmaps
+
+The store had 386 million rows and 1,500 offices. Old and new ran one after the other, once, on four cores without steal, beside other work that shared the memory bus.
+
+| | Before | After |
+|---|---|---|
+| A third and a fourth move | 2.8 and 2.8 CPU-s; 0.78 s | 2.4 and 2.4 CPU-s; 0.63–0.70 s |
+| The maintenance that the next batch waits for | 53–86 ms | 7–15 ms |
+| The peak mix in batches of 250 | 61,000 changes/s | 177,000, and 170,000 in a second run |
+
+| Change | Result |
+|---|---|
+| **The bitmaps of shared sets in one array for all workers** (`SharedBitmaps`), united eight words at a time | Each worker's own cache was emptied by every batch, so a new order line decoded its product's 37 lists again. That is the probable cause of the live gain. The changes were not measured apart. |
+| **Counters take losses and gains in one pass**, without branches on their values | |
+| **Replaced sets are freed over several batches** | The first version freed a sixteenth in each. Six moves in a row then took a small store from 283 to 546 MiB. Each call now also frees as many older sets as the batch retired: 336 MiB. |
+| Huge pages through glibc's tunable, again | No gain: 2.7–3.6 against 2.9–4.1 CPU-s. |
+| The compiler's default inlining in place of `relay.options` | No gain: 2.7–2.8 against 2.4–2.5. |
+| Groups of 4 million rows, and one lock for each packed page ([patch](patches/large-groups.patch)) | Meant for territory moves. Rejected: 80% of 1.5 million customers took 20.8 against 19.3 CPU-s. |
+| Keep each product's difference, compressed to the moving offices, for its parents and the change set | Not built. By the profile it saves a sixth, or 0.05 s on 8 cores. |
+
+**The aim of 0.3 s on 8 cores is still missed**, if narrowly on cores as fast as these; nothing ran on 8. The parents' updates take 36% of a move, computing sets 31% and the change set 20%. Loops that only wait for
+memory are 28% of the samples. A move reads or writes about 68 cache lines for each product, and 30 of those are counters.
+
+The second pass had seemed to make new order lines 39% more expensive. With self-references, 200,000 of them take 8.0 and 8.1 CPU-s at commit 6850825c, and 8.3 to 9.3 now, in alternating runs while the host took 30–48% of the CPU.
+
+## Territories and the foreign key of prices
+
+`bulk territories` moves 80% of the customers of 54 million rows with about 32 CPU-s in parallel steps and 4 on the writer alone, by a profile's shares. That is 8 s on 8 cores, where 5 are the aim. A third of the
+parallel part replaces one office by another in a product's multiset, a fifth computes and stores sets, and a fifth writes the change set. No single step would close the gap.
+
+With 386 million rows, preparing the foreign key from prices to products again took 56 s and 172 CPU-s on four cores. Two thirds of that add 160 million children to their products' multisets in the order of the
+children, with a cache miss for each. A tenth of all samples read the siblings' headers, which is now skipped; that gain was not measured. Covering the parents in ranges, each with the counting sort of a first build, would save about two thirds by estimate. It
+was not built, because one parent with very many children would make one step take seconds. At that size, the offices' 2.5 million products each would take the network longer anyway, by calculation about 100 s.

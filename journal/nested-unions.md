@@ -52,10 +52,26 @@ only lists the rows that have the list's slot, and reads one object for each, 1.
 
 It was not built, because the members of a set id would change at a commit. Scans, their indexes, digests, intersections and the edges' projections all assume otherwise.
 
+A second look found further costs. Every row that reaches a list's slot must be visited although its set stays, also in cyclic stages and intersections. A list that is created empty needs its slot later. And a kind would
+store about 250 slots, which each new order line rewrites, so a store with 1,500 offices would keep today's design beside it.
+
+## After the commit
+
+A profile of everything that follows a move showed two costs that the commit's time had hidden.
+
+- **The membership log took 15 to 17 CPU-seconds on one thread**, and 25 for a first move. Catch-ups, edges that return and proofs of office writes wait for it. Two thirds of that looked up an office's list in a hash
+  map and appended to it, for each of about 58 million masks. They are now appended to flat arrays and sorted once (`MoveMasks`): 9.6 CPU-seconds, and 15 for a first move, in one run. Encoding the bitmaps is now a third, and writing the
+  526 MB a fifth. The size stays, because each office's selection of kinds and brands is close to random.
+- **The change set nearly filled the ledger's window** of 512 MB, beyond which the window evicts batches and revokes the pins of waiting feeds. That was found by reading, and not observed. Its native memory has a
+  budget of its own, and now counts a quarter.
+
+Two versions of a union are now compared by merging their sorted parts, in place of a hash map for each level. A second move took 17.9 CPU-seconds against 21.1, one run each on a busy machine. **The aim of 1 s on 8 cores is
+missed.** Loops that only wait for memory are 36% of the samples. By the catalog's shape, a move still reads about 15 million products' unions: once each for kinds, brands, families and suppliers.
+
 ## Memory
 
 Bytes of memory for each of 386 million rows after the build. The larger fleets are chains, whose offices hold a few lists each.
 
 | Offices | 1,500 | 20,000 | 60,000 |
 |---|---|---|---|
-| Bytes a row | 12.5 | 8.1 | not measured |
+| Bytes a row | 12.5 | 8.1 | 8.3 |
