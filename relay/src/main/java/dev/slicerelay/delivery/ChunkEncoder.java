@@ -44,6 +44,11 @@ final class ChunkEncoder {
                 .orElseGet(() -> encodeEntries(group, readEntries(group, firstRow), omitsValues));
     }
 
+    /** Returns the ids of the rows from {@code firstRow} on that one chunk may have. */
+    int[] readRowIds(RowGroup group, int firstRow) {
+        return group.readRowIds(ledger.getImages(), firstRow, chunkBytes);
+    }
+
     /** See {@link RowGroup#gatherRows}. */
     Optional<Chunk> gatherRows(RowGroup group, int[] rowIndexes) {
         return group.gatherRows(ledger.getSchema(), ledger.getImages(), rowIndexes, chunkBytes);

@@ -67,7 +67,7 @@ final class ResumeFilter {
      */
     FilteredChunk encodeChunk(
             Plan plan, RowGroup group, int firstRow, Optional<Predicate<RowGroup.Entry>> rowFilter, int chunkIndex) {
-        int[] rowIds = group.readRowIds(ledger.getImages(), firstRow);
+        int[] rowIds = encoder.readRowIds(group, firstRow);
         BitSet omitted =
                 findOutdatedRows(group.table(), rowIds, plan.getTarget().horizon());
         int[] currentRows = IntStream.range(0, rowIds.length)
@@ -82,7 +82,7 @@ final class ResumeFilter {
                         chunk.rowCount() == currentRows.length
                                 ? rowIds.length
                                 : currentRows[chunk.rowCount()] - firstRow))
-                .orElseGet(() -> encodeEntries(group, firstRow, rowFilter.orElse(_ -> true), omitted));
+                .orElseGet(() -> encodeEntries(group, firstRow, rowIds.length, rowFilter.orElse(_ -> true), omitted));
         RoaringBitmap omittedRows = new RoaringBitmap();
         omitted.get(0, result.rowCount()).stream().forEach(index -> omittedRows.add(rowIds[index]));
         if (!omittedRows.isEmpty()) {
@@ -96,8 +96,9 @@ final class ResumeFilter {
 
     /** Clears the rows that are not needed in {@code omitted}, because the office has them. */
     private FilteredChunk encodeEntries(
-            RowGroup group, int firstRow, Predicate<RowGroup.Entry> isNeeded, BitSet omitted) {
-        List<RowGroup.Entry> entries = encoder.readEntries(group, firstRow);
+            RowGroup group, int firstRow, int maxRowCount, Predicate<RowGroup.Entry> isNeeded, BitSet omitted) {
+        List<RowGroup.Entry> entries =
+                encoder.readEntries(group, firstRow).stream().limit(maxRowCount).toList();
         List<RowGroup.Entry> kept = new ArrayList<>();
         for (int index = 0; index < entries.size(); index++) {
             if (!isNeeded.test(entries.get(index))) {

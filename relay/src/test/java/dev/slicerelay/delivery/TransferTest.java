@@ -114,9 +114,51 @@ class TransferTest {
         }
     }
 
+    /** Each chunk checks only its own rows. Reading the rest of the group for each would take quadratic time. */
+    @Test
+    void resumedTransferOfWideRowsOmitsThoseThatHaveLeft(@TempDir Path directory) throws IOException {
+        Definition definition =
+                new Definition(1, SCHEMA, 0, true, List.of(new Rule(0, new Rule.AllOffices(), null, 1)));
+        List<String> keys = IntStream.range(10, 40)
+                .mapToObj(number -> number + "x".repeat(number % 10 == 0 ? 300_000 : 50_000))
+                .toList();
+        List<String> deletedKeys = List.of(keys.get(0), keys.get(5), keys.get(6), keys.get(29));
+        try (SliceStore store = SliceStore.create(directory.resolve("store"), definition)) {
+            store.loadRows(0, List.of(encodeKey("1")));
+            Position from = new Position(1, 1, 1);
+            store.commitBatch(from);
+            Ledger ledger = new Ledger(
+                    store,
+                    1,
+                    from,
+                    new ReentrantLock(),
+                    directory.resolve("ledger"),
+                    LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
+            keys.forEach(key -> store.upsertRow(0, encodeKey(key)));
+            ledger.appendBatch(new Position(1, 2, 2), store.commitBatch(new Position(1, 2, 2)), () -> {});
+            ChunkEncoder encoder = new ChunkEncoder(ledger, DeliveryOptions.DEFAULT, new LargeRowBudget(1 << 30));
+            Plan plan = requireNonNull(ledger.planCatchUp("1", from));
+            try (Transfer transfer = new Transfer(ledger, encoder, "1", from, 1, SessionStatus.Phase.LIVE, plan)) {
+                deletedKeys.forEach(key -> store.deleteRow(0, encodeKey(key)));
+                ledger.appendBatch(new Position(1, 3, 3), store.commitBatch(new Position(1, 3, 3)), () -> {});
+                transfer.beginAt(0, 3, false);
+
+                assertThat(encoder.readRowIds(plan.readGroup(0), 1)).hasSize(5);
+                assertThat(receiveKeys(transfer))
+                        .containsExactlyInAnyOrderElementsOf(keys.stream()
+                                .filter(key -> !deletedKeys.contains(key))
+                                .toList());
+            }
+        }
+    }
+
     private static List<String> receiveKeys(Transfer transfer) {
         List<String> keys = new ArrayList<>();
         while (!transfer.isComplete()) {
+            if (transfer.needsCatchUp()) {
+                assertThat(transfer.appendCatchUp()).isTrue();
+                continue;
+            }
             for (Chunk chunk : transfer.encodeChunks(100)) {
                 RowBlock rows = ChunkCodec.decodeChunk(SCHEMA, chunk);
                 IntStream.range(0, rows.getRowCount())

@@ -10,6 +10,7 @@ import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +44,28 @@ public sealed interface RowGroup permits ListedGroup, LiveGroup, SelectedGroup {
     /** Returns the rows from {@code firstRow} on. */
     List<Reference> readReferences(int firstRow);
 
-    /** Returns the ids of the rows from {@code firstRow} on. The group must not name them by key. */
-    default int[] readRowIds(RowImages images, int firstRow) {
-        return readReferences(firstRow).stream()
-                .mapToInt(row -> images.getRowId(row.address()))
+    /**
+     * Returns the ids of the rows from {@code firstRow} on: the first, and as many more as are stored in {@code maxBytes}, because an id is
+     * read with its row. The group must not name them by key.
+     */
+    default int[] readRowIds(RowImages images, int firstRow, int maxBytes) {
+        long[] addresses =
+                readReferences(firstRow).stream().mapToLong(Reference::address).toArray();
+        return Arrays.stream(addresses, 0, countRowsWithin(images, addresses, maxBytes))
+                .mapToInt(images::getRowId)
                 .toArray();
+    }
+
+    /** Counts the first versions at {@code addresses} that are stored in {@code maxBytes}, and at least one. */
+    static int countRowsWithin(RowImages images, long[] addresses, int maxBytes) {
+        long byteCount = 0;
+        for (int index = 0; index < addresses.length; index++) {
+            byteCount += images.getStoredBytes(addresses[index]);
+            if (byteCount > maxBytes) {
+                return Math.max(1, index);
+            }
+        }
+        return addresses.length;
     }
 
     /** As {@link #gatherChunk}, for the rows with the ascending {@code rowIndexes}, of which there is at least one. */

@@ -71,10 +71,14 @@ record SelectedGroup(SharedRows rows, Operation operation, int firstRank, BitSet
     }
 
     @Override
-    public int[] readRowIds(RowImages images, int firstRow) {
+    public int[] readRowIds(RowImages images, int firstRow, int maxBytes) {
         int[] list = listRanks();
-        return Arrays.stream(list, firstRow, list.length)
-                .map(rows.getEntries()::getRowId)
+        SortedEntries entries = rows.getEntries();
+        long[] addresses = Arrays.stream(list, firstRow, list.length)
+                .mapToLong(entries::getAddress)
+                .toArray();
+        return Arrays.stream(list, firstRow, firstRow + RowGroup.countRowsWithin(images, addresses, maxBytes))
+                .map(entries::getRowId)
                 .toArray();
     }
 
