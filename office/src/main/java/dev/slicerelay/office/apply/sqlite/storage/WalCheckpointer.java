@@ -77,6 +77,9 @@ public final class WalCheckpointer {
     /** Whether no write transaction has followed {@link #expectMerge}. */
     private boolean expectsMerge;
 
+    /** Whether no page transaction has followed {@link #expectMerge}. */
+    private boolean isMergeLarge;
+
     private long takeoverEndNanos = System.nanoTime();
     private long diskCheckSecond;
     private boolean wasDiskShared;
@@ -140,6 +143,15 @@ public final class WalCheckpointer {
         if (pass == null || pass.isDone()) {
             lock.tryAcquireLease(LEASE);
         }
+    }
+
+    /** Replaces {@link #startPassIfDue} after a page transaction. An application that has waited for a large one would otherwise checkpoint. */
+    void startPassAfterMerge() throws SQLException {
+        if (isMergeLarge) {
+            isMergeLarge = false;
+            generation.dueBytes = Math.min(generation.dueBytes, RESERVED_PAGE_COUNT * pageSize);
+        }
+        startPassIfDue();
     }
 
     /** Called after each commit. */
@@ -299,6 +311,7 @@ public final class WalCheckpointer {
         }
         // A postponed pass or a lease keeps applications from checkpointing.
         expectsMerge = true;
+        isMergeLarge = true;
         startPassIfDue();
     }
 

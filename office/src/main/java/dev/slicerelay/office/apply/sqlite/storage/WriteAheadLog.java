@@ -109,7 +109,7 @@ public final class WriteAheadLog {
         if (files.getWalIndex().readHeader().hasSameCommit(published)) {
             ownVersionCount += increment;
         }
-        checkpointer.startPassIfDue();
+        checkpointer.startPassAfterMerge();
     }
 
     /** Returns the end of this connection's last page commit if its frames directly follow {@code start}, and otherwise null. */
