@@ -66,8 +66,8 @@ would cost a rebuild. The first design therefore applied everything at the commi
 - Five: a store's edge replayed its region's batches from before the office had rejoined that region. The office had another slot then, so the
   batches seemed not to concern it. A stream now checks all batches up to the head before it follows them.
 - Three: an office existed only between the edge's position and the parent's head, and the edge reported it current without its rows.
-- One: an office behind a load balancer that mixed the edges of two regions kept asking for the process that had its transfer. The model now
-  has one balancer for each scope.
+- One: an office behind a load balancer that mixed the edges of two regions kept asking for the process that had its transfer. An office now
+  stops asking for a process once a node has rejected it. The model's mixed balancer rotates, because a random one can miss the right edge for any time.
 
 ## The position that an edge reports
 

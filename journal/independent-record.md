@@ -9,7 +9,10 @@ and devices were new. A model that wrote none of that code extended the fault te
 |---|---|
 | P1, P2, P4, P6: no orphans, whole transactions, no lost change, no leaks | Every state that a reader sees, at offices, at devices and behind edges, must be the office's slice after one recorded commit, and never an earlier one. |
 | P3: convergence in 60 s | `wait` after each 25 faults, each failover and the end; then an exact comparison |
-| P5: refusals are reported | Only negatively: no row may be parked. No office of the test refuses rows. |
+| P5: refusals are parked and reported, and dependent rows held | With `--local-data`, every office refuses one item in 40. In each snapshot the rows must differ from the slice exactly where an exception with a true cause says so. `parked list` must agree at the end, and all must clear within 60 s of their cause. |
+| Local data survives deliveries | An application keeps its own record of its notes, column values and commits. A removed row's value must be saved and return with it. Triggers keep a copy of a table, which must equal it. |
+| No commit after `pause` is delivered | The office's stock version must not exceed the source's at the pause. |
+| A revoked office exits and keeps its rows; a new token continues | Its exit status, and the checks of its states and writes |
 | P7: exactly once and whole, or rejected and kept | Each written row carries its write's serial number, and triggers at the source record it. The recorded changes must be exactly the write's, in one transaction. A rejection must be in `writes list`. |
 | P7: in order | Each write records its predecessor in the outbox, so the check also holds for restored and copied files. |
 | P8: only what is permitted | Eight kinds of forbidden write must be rejected whole. A customer must be the office's at the commit timestamp of an update or delete. A reason must not have the server's text. |
@@ -24,7 +27,12 @@ a deferred trigger would hold the lock through the relay's transaction, and hide
 decoding was rejected because the order of commit records is not always the order of snapshots. So writes have tables of their own, with
 triggers that take no lock, and invariants instead of exact states. Their final state is compared exactly.
 
+Refused rows do not fit the record of commits either, because an office then equals no recorded slice. Their tables are a function of a version
+number that each office receives, so a reader computes its own expected rows, even when a failover repeats versions.
+
 ## Runs
+
+### Before capture, the closure, the feed and the merge were rewritten
 
 All but the last ran on 16 cores of a machine with a load average between 40 and 130, where a JVM's start took up to 40 s.
 
@@ -45,7 +53,32 @@ All but the last ran on 16 cores of a machine with a load average between 40 and
 With both `edge-*` defects planted in one build, 372 of 469 states were in violation. The `write-*` defects are in `testkit/planted-bugs`, and unit tests plant
 one defect for each check of writes.
 
-No run of the product had a wrong office state, or a lost, duplicated or partial write.
+### After that
+
+These ran on 4 cores, which a run with edges saturates, while the host took up to half of their time. A run ends soon after its first failure.
+
+| Product | Scenario, seed, options | Faults | States | Writes | Local snapshots | Result |
+|---|---|---|---|---|---|---|
+| 31892bc5 | `clinics` 204, tills, edges | 29 | 1,545 | 8,643 | | Failed: 11 |
+| 31892bc5 | `depots` 401 | 55 | 1,261 | | | Passed |
+| 815b06ba | `wholesale` 402, local data | | | | | Failed: 12 |
+| 815b06ba | The same, with the test corrected | 45 | 1,871 | | 1,496 | Passed |
+| 37931da5 | `clinics` 403, tills, edges, statement triggers | 25 | 636 | 5,504 | | Failed: 11 |
+| 37931da5 | `depots` 404, edges, statement triggers | 54 | 1,426 | | | Failed: 13 |
+| 92be0dc0 | `freight` 405, edges, local data | 102 | 4,346 | | 2,586 | Passed |
+| 92be0dc0 | `factories` 406, local data, statement triggers | 56 | 1,778 | | 1,832 | Passed |
+| 74b0014d | `clinics` 403 again | 26 | 911 | 5,369 | | Failed: 11, with 817 writes still pending at the end |
+| c0a75f17 | `libraries` 407, tills, edges, less load at the source | | not checked | | | Failed: 11; then its data was deleted by mistake |
+
+No run of the product had a wrong office state, a lost, duplicated or partial write, or lost local data.
+
+### Other checks
+
+| Product | Check | Result |
+|---|---|---|
+| 815b06ba | A till in Python, written from the manual alone: 17 writes with its link down, then up, and a retry | It worked at the first attempt. The manual did not say that `wait` ignores pending writes, that an insert accepts invalid JSON, what `result` has after an `add` or a delete, and how a function gives a reason. |
+| 37931da5 | 16 rounds of up to 60,000 rows with extreme numbers and patterned strings, to SQLite, PostgreSQL and through an edge, with kills, a local trigger and a local writer | Equal to the source |
+| 92be0dc0 | 1,250 writes that race with reused and swapped keys and unique values, in savepoints too, while the relay is paused or its feed blocked | No foreign row was referenced or delivered. |
 
 ## What broke
 
@@ -63,12 +96,24 @@ No run of the product had a wrong office state, or a lost, duplicated or partial
     reconnected to an edge that was moving to the new history, and a batch had no position before the connection's first settlement. Each batch
     now has the office's present position. Three devices had also needed over 60 s to send their
     lost writes again, at a load average of 150. With that fix and less load, the same seed passed once, and decided all writes within 1.5 s.
+11. Writes were pending for over 60 s after all faults had healed. A device got 1 to 3 decisions a second, and offers 5. The tills' writes are
+    unusually hard: about a third are rejected, and their customers keep moving. The first guess, that a build on the same cores was the cause,
+    was wrong. Three costs were found, each of which an overloaded machine multiplies:
+    - A proof about a changed parent waited for the relay's lag. Since f3c4ca53 it reads the journal.
+    - With 20 ms added to the source's round trip, a backlog of 200 writes took 1.2 s. With every fourth rejected, it took 2 to 4 s, but 10 to 16 s if
+      the cause was `forbidden_reference`.
+    - After a split brain, five devices on one relay resent 1 or 2 writes a second each, and three on another 7 to 10. A thread dump suggests that
+      they shared the two connections that wait for the ledger.
+12. The test was wrong: it expected the states in `_slicerelay_exception` in lower case, as the manual wrote them.
+13. The test was wrong: an edge without relays turned away another edge during a failover, with a warning that the test did not list.
 
 ## Not covered
 
 - Time limits on an idle machine, large data, and merges large enough for direct I/O. The store's compaction is not counted.
-- Network traffic, hostile edges, revocations, pauses, `writes retry`, the 90 days of receipts, and power loss
-- Tills or edges in a scenario that deletes offices. A recreated office of `depots` gets region 1, which the search of the disks reports.
-- A write that was pending during a failover may end with any outcome that the final source agrees with.
+- Network traffic, hostile edges, the revocation of an edge or behind one, rotations, `writes retry`, the 90 days of receipts, and power loss
+- Pauses and revocations during a failover, and migrations of the tables that have local data
+- Tills or local data in a scenario that deletes offices
+- A write that was pending during a failover may end with any outcome that the final source agrees with. A valid sale may be rejected as
+  `unproven_reference`, as a sixth to a quarter were: relays are wiped, and keep their logs for 60 s.
 - An edge may keep a former office's rows until the end of the run. Only that office's one marked row is searched for.
 - Readers sample. The fix of a race is supported by few seeds.
