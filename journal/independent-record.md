@@ -69,6 +69,7 @@ These ran on 4 cores, which a run with edges saturates, while the host took up t
 | 92be0dc0 | `factories` 406, local data, statement triggers | 56 | 1,778 | | 1,832 | Passed |
 | 74b0014d | `clinics` 403 again | 26 | 911 | 5,369 | | Failed: 11, with 817 writes still pending at the end |
 | c0a75f17 | `libraries` 407, tills, edges, less load at the source | | not checked | | | Failed: 11; then its data was deleted by mistake |
+| 75f015dd, on 32 shared cores with 5% idle | `clinics` 204 again | 26 | 1,682 | 5,135 | | Failed: 11, at two devices whose edge had needed 15 and 27 s to restart |
 
 No run of the product had a wrong office state, a lost, duplicated or partial write, or lost local data.
 
@@ -78,6 +79,7 @@ No run of the product had a wrong office state, a lost, duplicated or partial wr
 |---|---|---|
 | 815b06ba | A till in Python, written from the manual alone: 17 writes with its link down, then up, and a retry | It worked at the first attempt. The manual did not say that `wait` ignores pending writes, that an insert accepts invalid JSON, what `result` has after an `add` or a delete, and how a function gives a reason. |
 | 37931da5 | 16 rounds of up to 60,000 rows with extreme numbers and patterned strings, to SQLite, PostgreSQL and through an edge, with kills, a local trigger and a local writer | Equal to the source |
+| 6c6823d8 | `tools/planted-bugs` with both `edge-*` patches | Both detected: 6 disks, and 2,735 of 3,596 states |
 | 92be0dc0 | 1,250 writes that race with reused and swapped keys and unique values, in savepoints too, while the relay is paused or its feed blocked | No foreign row was referenced or delivered. |
 
 ## What broke
