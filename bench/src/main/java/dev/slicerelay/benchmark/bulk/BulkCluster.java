@@ -12,6 +12,7 @@ import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.TemporaryDirectory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -90,11 +91,14 @@ final class BulkCluster implements AutoCloseable {
         long startWalBytes = readWalBytes();
         double seconds = Figures.measureSeconds(step);
         long walBytes = readWalBytes() - startWalBytes;
+        // The start of the command's JVM would compete for the cores while the relay handles the step.
+        Duration firstLag = lagProbe.takeMaxLag();
         waitForOffices();
+        long maxLagNanos = Math.max(firstLag.toNanos(), lagProbe.takeMaxLag().toNanos());
         return Figures.createObject()
                 .put("seconds", seconds)
                 .put("walBytes", walBytes)
-                .put("delaySeconds", Figures.toSeconds(lagProbe.takeMaxLag().toNanos() / 1000));
+                .put("delaySeconds", Figures.toSeconds(maxLagNanos / 1000));
     }
 
     ObjectNode measureStatement(String sql) throws Exception {
