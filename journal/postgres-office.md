@@ -149,3 +149,14 @@ Release 0.3.0, the new build and bare `COPY` then ran in turn, while the host to
 The office process pays for it: a gain with the grant takes it 2.1 s of CPU instead of 1.0, and the server waits for most of that. So the gain's wall time
 fell only from 7.4–8.2 to 6.7–7.1 s. Reusing the windows' buffers removed a full collection for each window, with no effect that the machine's noise let
 show. Preparing the next window on a second thread is untried.
+
+## Beside logical replication again
+
+The full comparison needs 8 cores, so it ran once at a quarter of its size on four shared ones, with `--rows 460000 --offices 24 --moved-prices 30000 --gainers 6 --losers 6 --seconds 5`.
+The move took 8.5 s with logical replication and 4.0 s with PostgreSQL offices, which misses the aim of three times. Of the former, 3.7 s are its transaction at the source.
+
+The first attempt for the offices gave no move: the search found no rate at which lag p99 stayed within a second while the load was also reached. It was 1.2 s at 1,000 changes a second,
+where the offices' server used 0.9 cores and their processes 0.5, against 0.4 for all subscribers. The second attempt omitted that search, and moved under the same load as the peer.
+
+What stands in the way is the server's own work. In three alternating runs of a gain of 483,000 rows, the office cost its server 0.95 to 1.01 times a bare binary `COPY` with the grant, and
+0.83 to 1.03 times without. So a faster move needs fewer rows or indexes, and the peer's move writes no products.
