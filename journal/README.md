@@ -126,6 +126,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Running SQL on a merge's uncommitted pages](sql-within-a-merge.md)
 - [The CPU time of a merge](merge-cpu.md)
 - [How little a merge can cost under C1](merge-floor.md)
+- [Merging during the transfer, and what else delays a merge](merge-overlap.md)
 - [Protecting an office's database, and testing its durability](office-files.md)
 - [The deterministic simulation](simulation.md)
 - [The simulation runs the production feed and apply](simulation-production-code.md)

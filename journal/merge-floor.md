@@ -75,7 +75,7 @@ Halving the time needs native code, or fewer leaves: pages of 2 KiB save 8% of a
 | A warm-up on a scratch database after each start ([patch](patches/merge-warm-up.patch)) | The first gain after a restart took 2.35 CPU-s in place of 2.75, where later ones took 1.8 to 2.0 (rough). It still compiled 460 methods that run once for each chunk or request. Every office then stays 10 MiB larger, and its peak 3 MiB. |
 | Higher compile thresholds for the merge's packages; compiling them in the foreground | No gain above the noise |
 | An AOT cache | Not built. In JDK 25 it holds no compiled code, and the compiler is half of the first move's extra 0.8 s. [JVM start-up](jvm-start-up.md) has its other costs. |
-| Merging while the chunks arrive | Not built. The last machines idled for 1.2 s, of which about 0.75 preceded the first message and some followed the last merges, so about 0.3 s remain to gain. Only the 55 ms of sorting need no lock, and an office that waits for a paced transfer would hold a turn. |
+| Merging while the chunks arrive | [Built later](merge-overlap.md). The last machines idled for 1.2 s, of which about 0.75 preceded the first message and some followed the last merges, so about 0.3 s remain to gain. Only the 55 ms of sorting need no lock, and an office that waits for a paced transfer would hold a turn. |
 | Table leaves with `O_DIRECT` | No gain, and live deliveries read them next |
 | Parsing in two passes without branches; forced inlining of twelve more methods; AVX2 copies | 0 to 4% slower |
 
