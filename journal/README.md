@@ -73,6 +73,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Moves, read-only roles, and the console of a large fleet](fleet-operations.md)
 - [The outbox, its merged views and its upload](outbox.md)
 - [Deciding office writes at the source](office-writes-source.md)
+- [The cost and the proof of a written reference](write-references.md)
 
 ## Office
 

@@ -63,7 +63,7 @@ A gainer receives 17.6 MB and 1.1 million rows. An edge holds 44 million rows: 0
 Two machines did not recover. The move had made their offices' catalog tables large enough for [arrival order](arrival-order.md), and each conversion stopped an office's deliveries for up to 45 s on those cores.
 Their files, about 13 GB, also no longer fitted a page cache of 6 GB. A periodic check now converts nothing within a minute of contention.
 
-An office that waits for its turn reads no answers to its writes, so it sent them again after 30 s and logged a warning. That is still so.
+An office that waits for its turn reads no answers to its writes, so it sent them again after 30 s and logged a warning. [Its timeouts now pause](outbox.md#polling-and-timeouts).
 
 ## The third run
 
@@ -96,4 +96,4 @@ its lag figures, so those of the moves use one transaction in twenty. Because fe
 **Office writes collapsed at the start of the load, and did not recover.** The source decided about 10 a second in place of 600. The writes' backends read 450 MB/s of `order_line` and probed `sales_order` 85,000 times a
 second. That matches the SQL check of a reference to a product, which runs when the relay has no quick proof. It looks for any of the product's order lines in the office's slice, and a popular product has very many. A
 backlog makes positions older and quick proofs rarer, so the state would sustain itself. No statement was traced, and the trigger is unknown: the second run had the same code for writes, and showed no such backlog.
-The likely fix is to search the ledger for a proof before that check.
+[That check is now bounded](write-references.md).

@@ -79,10 +79,7 @@ The ledger saw a delete and an insert of one key in one batch as an update, so a
 [Rejecting every such pull](reject-foreign-pulls.patch) closes most of that, but also rejects an honest offline order whose customer has been reassigned, if the order stays in
 the slice by its own office column. That case is far more common, so the patch was left out. A batch now records such a key, and the row counts as created in it.
 
-The relay's own lag remains: a proof from the store skips the source's test, and the store lacks the last commits. Three ways to close that were
-considered, and none was built. A test of the parent's `xmin` in each statement sends every write for a busy parent to the slow path. Waiting for
-the relay before each commit holds locks for a poll interval. A trigger that records deletes costs every writer. A proof now needs a relay that
-was current within the last second, which bounds the window.
+The relay's own lag was [closed later](write-references.md#a-key-that-is-reused-while-the-relay-lags).
 
 ## Selections across restarts
 

@@ -66,3 +66,18 @@ Sending all 30 days again would hold new writes back for as long as that takes. 
 write, and sends those again whose position is lost. That includes writes which survived, so the first version showed some as pending beside their
 own rows. The restored source should still have had their receipts, but a relay had applied a settled number from the lost history to it. A settled
 number now carries its position. With that check removed from its model, 8 of the 30 seeds of `WriteSimulationTest` fail.
+
+## Polling and timeouts
+
+On a machine with 80 offices, polling the outbox every 50 ms took 24% of an office's CPU. The interval is now a 32nd of the mean time between writes, from 10 to 200 ms. The time since the last write alone would not do,
+because random arrivals have no memory: an office that writes every 7 s would still poll 16 times a second. An empty outbox is also scanned every 5 s in place of twice a second.
+
+| The polling thread's CPU, ms for each second, over 20 s | Before | After |
+|---|---|---|
+| Idle | 3.15 | 1.2 |
+| With about 12 deliveries a second | 3.4 | 1.25 |
+
+A rare write now waits 100 ms on average, in place of 25. Comparing the wal-index header first would save the query only in an office without deliveries, so it was not built.
+
+The session's thread reads no answers while it merges, so a merge of over 30 s looked like a silent relay. A second reader would have to buffer the deliveries that precede an answer. The timeouts instead use clocks that stop
+meanwhile, and the window grows by what the slowest link has carried, so that new writes still reach the source.
