@@ -36,7 +36,7 @@ Three guesses were wrong:
 |---|---|
 | Wait for the ledger before each commit | Every transaction holds its locks for a poll interval, and none commits while the relay lags. |
 | A trigger that records freed keys | Every delete at the source pays for it. |
-| Compare the parent's `xmin` with the head's snapshot, and wait only if it is newer | Built first. In a fault run with relays that lagged by seconds and customers that kept changing, devices got 1 to 3 decisions a second, and latency reached 150 s. |
+| Compare the parent's `xmin` with the head's snapshot, and wait only if it is newer | Built first. A parent that changes more often than the relay lags is then never accepted. In a fault run with relays that lagged by seconds and customers that kept changing, devices got 1 to 3 decisions a second, but saturated cores explain part of that. |
 | **The same, and for a newer version read the journal since the head** | An update is told from a delete without the relay. Only more than 50,000 records, or a change of the catalog, need the wait. |
 
 The check runs once for each transaction, after the writes, when the foreign keys hold the parents' keys. It costs 11 µs for each sale of a backlog. A snapshot lists no subtransactions, so `pg_visible_in_snapshot`
