@@ -140,7 +140,7 @@
 - [An office never connected over a round trip above 6 seconds](slow-handshake.md)
 - [A PL/pgSQL trigger kept the old type of a column](stale-trigger-plan.md)
 - [A view on a text key stopped an office when the key changed its type](view-on-retyped-text-key.md)
-- [Checks that had been eased, and unexplained failures](restored-checks.md)
+- [Checks that had been eased, and unexplained failures](../restored-checks.md)
 - [Behind a balancer, the dry run reached no office](dry-run-behind-balancer.md)
 - [Relays returned to a former primary that came first in the URL](former-primary-first-in-url.md)
 - [`resume` while capture was blocked permitted a repeated removal](blocked-resume-permits-removal.md)
