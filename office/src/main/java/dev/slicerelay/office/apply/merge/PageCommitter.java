@@ -121,7 +121,7 @@ final class PageCommitter {
             T result = edit.writePages(editor);
             transaction.catchUp(changes -> {
                 try {
-                    edit.rebasePages(editor, changes);
+                    return edit.rebasePages(editor, changes);
                 } catch (MergeDeclinedException e) {
                     // The other connections may have undone the cause since.
                     throw new ConflictException("after another program's commit, " + e.getMessage());

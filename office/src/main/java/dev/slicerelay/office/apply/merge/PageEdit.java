@@ -19,8 +19,9 @@ interface PageEdit<T> extends Closeable {
     /** Queries see the version that {@code editor} is based on. */
     T writePages(DatabaseEditor editor) throws IOException, SQLException;
 
-    /** Accounts for the commits of other connections, which queries now see, and calls {@link ShadowEditor#rebaseChanges}. */
-    void rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException;
+    /** Accounts for the commits of other connections, which queries now see, and calls {@link ShadowEditor#rebaseChanges}.
+     * Returns whether it has repeated slow work. */
+    boolean rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException;
 
     /** Runs under the write lock, directly before the commit. It may replace the {@code result} of {@link #writePages}. */
     default T completePages(DatabaseEditor editor, T result) throws IOException, SQLException {

@@ -238,14 +238,14 @@ public final class PageMerger {
         }
 
         @Override
-        public void rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
+        public boolean rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
             Map<Integer, Integer> movedRoots =
                     editor.rebaseChanges(changes, delivery.mergeLocalChanges(editor, changes));
             if (extension != null) {
                 extension.rebaseObjects(editor, space, movedRoots);
             }
             delivery.revalidateReferences(editor, changes);
-            remainder.rebaseRemainder(editor, changes);
+            return remainder.rebaseRemainder(editor, changes);
         }
     }
 }

@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.office.apply.sqlite.PageAccess;
-import dev.slicerelay.office.apply.sqlite.storage.ShadowTransaction;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.OverlayEdit;
@@ -24,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class RemainderRunner implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RemainderRunner.class);
     private static final int MAX_UNLOCKED_RUN_COUNT = 3;
+    private static final Duration MAX_LOCKED_DURATION = Duration.ofMillis(200);
 
     /** SQL takes at least this many times as long for a row as a merge. */
     private static final int SQL_ROW_WEIGHT = 20;
@@ -83,22 +83,24 @@ final class RemainderRunner implements Closeable {
                 reference -> !requireNonNull(localChildren).includesChild(reference));
     }
 
-    /** Follows each rebase of {@code editor}, and the check of its foreign keys. */
-    void rebaseRemainder(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
+    /** Follows each rebase of {@code editor}, and the check of its foreign keys. Returns whether the remainder has run again. */
+    boolean rebaseRemainder(ShadowEditor editor, ConcurrentChanges changes) throws IOException, SQLException {
         if (overlay == null
                 || (violationCount == countViolations()
                         && requireNonNull(localChildren).revalidateOverlay(overlay, changes))) {
-            return;
+            return false;
         }
         close();
         if (!editor.hasWriteLock() && runCount < MAX_UNLOCKED_RUN_COUNT && isSlow()) {
             LOG.info("Repeating the SQL of a page merge, because another program has changed what it uses");
             runRemainder(editor);
+            return true;
         }
+        return false;
     }
 
     private boolean isSlow() {
-        return lastDuration.compareTo(ShadowTransaction.MAX_LOCKED_WORK) > 0;
+        return lastDuration.compareTo(MAX_LOCKED_DURATION) > 0;
     }
 
     /** Runs under the write lock, and adds the remainder to the commit of {@code editor}. */

@@ -160,7 +160,7 @@ final class TableConversion implements PageEdit<Long> {
     }
 
     @Override
-    public void rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException {
+    public boolean rebasePages(ShadowEditor editor, ConcurrentChanges changes) throws IOException {
         Map<Integer, Integer> movedRoots = editor.rebaseChanges(changes, Set.of());
         if (!movedRoots.isEmpty()) {
             for (TreeLayout tree : newTrees.values()) {
@@ -169,6 +169,7 @@ final class TableConversion implements PageEdit<Long> {
             }
             writeSchemaRows(editor);
         }
+        return false;
     }
 
     private void writeSchemaRows(DatabaseEditor editor) throws IOException {

@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class ShadowTransaction implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowTransaction.class);
 
-    /** Work that takes longer should not run under the write lock. */
-    public static final Duration MAX_LOCKED_WORK = Duration.ofMillis(200);
-
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMillis(SqliteSessions.BUSY_TIMEOUT_MILLIS);
     private static final Duration READER_TIMEOUT = Duration.ofMillis(500);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -59,7 +56,8 @@ public final class ShadowTransaction implements AutoCloseable {
 
     /** Merges the changes of other connections into the editor's b-trees, and calls {@link ShadowEditor#rebaseChanges}. */
     public interface Rebaser {
-        void rebaseChanges(ConcurrentChanges changes) throws IOException, SQLException;
+        /** Returns whether it has repeated slow work, which the next changes may invalidate again. */
+        boolean rebaseChanges(ConcurrentChanges changes) throws IOException, SQLException;
     }
 
     public ShadowTransaction(SqlSession session, WriteAheadLog log, SqlSession.SqlAction pollWrites) {
@@ -141,15 +139,16 @@ public final class ShadowTransaction implements AutoCloseable {
 
     /**
      * Rebases the editor in rounds, of which only the last takes the write lock, and keeps it. The first round that finds a commit
-     * runs without the lock, since it has to list the pages of the b-trees. So does one after a slow round, whose work may need repeating.
+     * runs without the lock, since it has to list the pages of the b-trees. So does one that follows repeated work.
      */
     public void catchUp(Rebaser rebaser) throws IOException, SQLException {
-        boolean wasSlow = true;
+        boolean defersLock = true;
         for (int round = 0; ; round++) {
             endSnapshot();
             requireNonNull(pages).syncPages();
-            int maxFrameCount =
-                    round == MAX_ROUND_COUNT ? Integer.MAX_VALUE : wasSlow ? 0 : MAX_LOCKED_FRAME_COUNT << (round - 1);
+            int maxFrameCount = round == MAX_ROUND_COUNT
+                    ? Integer.MAX_VALUE
+                    : defersLock ? 0 : MAX_LOCKED_FRAME_COUNT << (round - 1);
             if (countNewFrames() <= maxFrameCount) {
                 commit = SqlitePageTransaction.beginTransaction(session, log);
                 if (countNewFrames() <= maxFrameCount) {
@@ -162,9 +161,7 @@ public final class ShadowTransaction implements AutoCloseable {
                 commit = null;
             }
             pollWrites.run();
-            long startNanos = System.nanoTime();
-            rebaseEditor(beginSnapshot(), rebaser);
-            wasSlow = System.nanoTime() - startNanos > MAX_LOCKED_WORK.toNanos();
+            defersLock = rebaseEditor(beginSnapshot(), rebaser);
         }
     }
 
@@ -178,14 +175,14 @@ public final class ShadowTransaction implements AutoCloseable {
                 - requireNonNull(pages).getOwnFrames().get(firstFrame, endFrame).cardinality();
     }
 
-    private void rebaseEditor(CommittedVersion next, Rebaser rebaser) throws IOException, SQLException {
+    private boolean rebaseEditor(CommittedVersion next, Rebaser rebaser) throws IOException, SQLException {
         BitSet writtenPages = next.listWrittenPages(
                 requireNonNull(base).getFrameCount(), requireNonNull(pages).getOwnFrames());
         base = next;
-        if (!writtenPages.isEmpty()) {
-            rebaser.rebaseChanges(requireNonNull(editor).compareVersion(next, writtenPages));
-        }
+        boolean hasRepeatedWork = !writtenPages.isEmpty()
+                && rebaser.rebaseChanges(requireNonNull(editor).compareVersion(next, writtenPages));
         requireValid();
+        return hasRepeatedWork;
     }
 
     /** Throws if the editor may have read pages of different versions, which would explain any other failure. */
