@@ -29,6 +29,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Changing the key graph from stored rows](incremental-key-graph.md)
 - [Names, swaps and records in doubt](names.md)
 - [Catalog changes without a copy](catalog-decisions.md)
+- [A catalog change among thousands of partitions](many-partitions.md)
 
 ## Relay
 

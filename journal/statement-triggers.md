@@ -107,7 +107,7 @@ The wrong guess was that each difference could be detected afterwards and repair
 | Row triggers only where a foreign-data wrapper or a `temp_file_limit` exists | A session can create either just before its statement. Single rows would stay a quarter dearer than in 0.3.0. |
 | A row trigger that buffers its text in a setting, and writes packs | Not built. Writers can read, forge and reset a setting. An empty row trigger alone made `COPY` 1.3 to 2 times as slow. |
 | A `WHEN` that skips the rows of a large statement, which are then read from the heap | Not built. It needs the same writable state, and the old version of a concurrently updated row is not in the statement's snapshot. |
-| Row triggers only | It gives up a factor of about four for nightly loads. |
+| Row triggers only | It gives up a factor of two to three for nightly loads. |
 | **Row triggers by default, and statement triggers where the rules name a table** | Chosen. The operator accepts PostgreSQL's three errors for that table, and nothing is lost silently. |
 
 Under the option, the statement triggers always fire. The replica row trigger cannot tell a subscriber's row, which no statement trigger sees, from one
@@ -145,3 +145,13 @@ The first version ran the query for every row above 2 kB, which was a regression
 | 60 of 32 bytes and one of 16 kB | 430–488 | 2,593 | 457, and nothing is omitted |
 
 Nulling columns by name with `jsonb_populate_record` needs no planning. It was rejected, because a stale name could run a domain's check as the trigger's owner.
+
+## What stands in the way
+
+[performance.md](../docs/performance.md#what-capture-costs-writers) has the final figures.
+
+- **Bulk writes with the row trigger.** An uncaptured `COPY` took 1.6 to 2.1 µs of CPU for each row, and 9.5 to 13.2 µs with a trigger of one unguarded `INSERT`.
+  No body of a row trigger comes near 1.4 times.
+- **A counter beside a large value.** The trigger must read and compare the value, which the uncaptured update never touches, and plan a query. That is about
+  190 µs for each row, as much as a whole uncaptured transaction.
+- **Excluded columns** are still journaled when they change, for the reason under [Unchanged large values](#unchanged-large-values).

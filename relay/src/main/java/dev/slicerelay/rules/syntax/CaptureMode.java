@@ -3,7 +3,7 @@ package dev.slicerelay.rules.syntax;
 /**
  * The {@code capture} of one table in a rules file.
  *
- * <p>Statement triggers make a bulk write about three times as fast as a row trigger does, so they suit a table that is loaded in bulk. They are
+ * <p>Statement triggers make a bulk write two to three times as fast as a row trigger does, so they suit a table that is loaded in bulk. They are
  * off by default, because their transition tables can make a writer fail, keep the table from gaining a parent, and cost more for a single row.
  * See journal/statement-triggers.md.
  */
