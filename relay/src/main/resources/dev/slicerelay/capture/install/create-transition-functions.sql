@@ -50,7 +50,9 @@ BEGIN
     IF getdatabaseencoding() NOT IN ('UTF8', 'LATIN1') THEN
         RETURN NULL;
     END IF;
-    key_numbers := (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p');
+    -- A key that only the partition has is not the one that relays use.
+    key_numbers := (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p'
+        AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = coalesce(pg_partition_root(relation), relation) AND contype = 'p'));
     -- OfficeTracker compares whole rows of the offices table.
     IF key_numbers IS NULL OR EXISTS (
         SELECT FROM slicerelay.installation

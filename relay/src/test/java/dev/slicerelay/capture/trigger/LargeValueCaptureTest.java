@@ -98,6 +98,23 @@ class LargeValueCaptureTest {
     }
 
     @Test
+    void omitsValuesInPartitionOnlyIfItsTableHasTheKey() throws SQLException {
+        database.execute("""
+                CREATE TABLE keyed (id integer PRIMARY KEY, stock integer, document text) PARTITION BY RANGE (id);
+                CREATE TABLE keyed_0 (document text, stock integer, id integer NOT NULL); ALTER TABLE keyed ATTACH PARTITION keyed_0 DEFAULT;
+                CREATE TABLE keyless (LIKE keyed) PARTITION BY RANGE (id);
+                CREATE TABLE keyless_0 PARTITION OF keyless (PRIMARY KEY (id)) DEFAULT;
+                INSERT INTO keyed VALUES (1, 0, generate_text(1)); INSERT INTO keyless TABLE keyed""");
+        feed.stopFeed();
+        TestFeed.installRules(database, TestFeed.formatRules("keyed", "keyless"));
+
+        database.execute("UPDATE keyed SET stock = 1; UPDATE keyless SET stock = 2");
+
+        assertThat(database.queryRows("SELECT left(new_row, 7) FROM slicerelay.journal"))
+                .containsExactlyInAnyOrder("~(,1,1)", "(1,2,\"" + database.queryRows("SELECT left(document, 1) FROM keyless").getFirst());
+    }
+
+    @Test
     void reducesAnyMixOfWholeAndPartialRecords() {
         RandomGenerator random = new SplittableRandom(1);
         List<String> statements = List.of(
