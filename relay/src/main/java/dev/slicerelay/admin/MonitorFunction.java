@@ -2,7 +2,9 @@ package dev.slicerelay.admin;
 
 import static dev.slicerelay.io.Statements.quoteIdentifier;
 
+import dev.slicerelay.capture.catalog.CatalogState;
 import dev.slicerelay.capture.horizon.Installation;
+import dev.slicerelay.capture.status.SourceStatus;
 import dev.slicerelay.control.ControlLog;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.security.TokenSummary;
@@ -51,10 +53,12 @@ record MonitorFunction(String name, String sql, Map<String, String> replacements
                                 Installation.class,
                                 "read-owner",
                                 "read-epochs",
-                                "read-status",
                                 "read-candidate",
-                                "read-last-catalog-change",
-                                "read-latest-catalog-state",
+                                "read-last-catalog-change"),
+                        loadFunctions(CatalogState.class, "read-latest-catalog-state"),
+                        loadFunctions(
+                                SourceStatus.class,
+                                "read-status",
                                 "read-publications",
                                 "read-overdue-rotation",
                                 "read-segment-locks",
@@ -73,7 +77,7 @@ record MonitorFunction(String name, String sql, Map<String, String> replacements
                                 loadFunction(Installation.class, "read-rules", Map.of("rules", "''", "bindings", "''")),
                                 loadFunction(Installation.class, "read-delivery-policy", Map.of("bindings", "NULL")),
                                 loadFunction(
-                                        Installation.class,
+                                        SourceStatus.class,
                                         "read-preparations",
                                         Map.of("progress", "CASE WHEN prepared THEN 'prepared' ELSE 'preparing' END")),
                                 loadFunction(FleetStatus.class, "read-deliveries", REPORT_WITHOUT_MESSAGES),

@@ -111,7 +111,11 @@ class LargeValueCaptureTest {
         database.execute("UPDATE keyed SET stock = 1; UPDATE keyless SET stock = 2");
 
         assertThat(database.queryRows("SELECT left(new_row, 7) FROM slicerelay.journal"))
-                .containsExactlyInAnyOrder("~(,1,1)", "(1,2,\"" + database.queryRows("SELECT left(document, 1) FROM keyless").getFirst());
+                .containsExactlyInAnyOrder(
+                        "~(,1,1)",
+                        "(1,2,\""
+                                + database.queryRows("SELECT left(document, 1) FROM keyless")
+                                        .getFirst());
     }
 
     @Test

@@ -70,7 +70,7 @@ class UnusualWriterTest {
         superuser.execute(
                 "CREATE EXTENSION postgres_fdw; CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '"
                         + database.queryLong("SELECT inet_server_port()") + "', dbname '" + TestFeed.getName(remote)
-                        + "'); CREATE USER MAPPING FOR CURRENT_USER SERVER remote");
+                        + "'); CREATE USER MAPPING FOR CURRENT_USER SERVER remote OPTIONS (user 'postgres')");
         try (TestFeed feed = startFeed(TestFeed.formatRules("item"))) {
             superuser.execute("""
                     CREATE FOREIGN TABLE child () INHERITS (item) SERVER remote OPTIONS (table_name 'item');
