@@ -40,3 +40,13 @@ With 20,000 offices and the final code, `status` and `wait` each took 2.2 to 2.4
 
 Since the larger run, reports are parsed in parallel, and `moves` reads only its own offices. `status` and `wait` still read every session. Going further
 needs the states and totals to be computed in SQL, from columns instead of JSON.
+
+A later profile at 60,000 offices of three devices found no single cause. `status` took 27 s on four cores of an overloaded machine. The token query took 2.5 s of
+the source's CPU time, and the session query 1.6 s. The command took 12 s of CPU time with 630 MB of heap, spent 5 s in garbage collection, and had
+two fifths of its samples in parsing the reports. A window in place of `DISTINCT ON` avoided a sort of 117 MB on disk and saved 0.6 s. It was dropped, because
+the planner then expects 900 rows instead of 180,000, and another query joins that result.
+
+## The console's plot of rows
+
+Two short moves left no trace in it. A relay published the rate of its last second, the console read that every two seconds, and it
+left out the edges. Rates now cover three seconds, and include the edges.
