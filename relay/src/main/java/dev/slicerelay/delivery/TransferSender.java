@@ -325,8 +325,9 @@ final class TransferSender {
         reportsProgress |= office.hasCapability(Capability.TRANSFER_PROGRESS) && isSlow(transfer);
         OptionalLong progressSchemaHash =
                 reportsProgress ? OptionalLong.of(slice.getSchema().hash()) : OptionalLong.empty();
+        // A stale transfer takes the store's read lock, for which a thread of live deliveries must not wait.
         runStep(
-                transfer.getPhase() == Phase.LIVE
+                transfer.getPhase() == Phase.LIVE && !transfer.isStale()
                         ? services.chooseLiveExecutor(expectedRowCount)
                         : runtime.bulkExecutor(),
                 transfer,
