@@ -79,7 +79,7 @@ No run of the product had a wrong office state, a lost, duplicated or partial wr
 |---|---|---|
 | 815b06ba | A till in Python, written from the manual alone: 17 writes with its link down, then up, and a retry | It worked at the first attempt. The manual did not say that `wait` ignores pending writes, that an insert accepts invalid JSON, what `result` has after an `add` or a delete, and how a function gives a reason. |
 | 37931da5 | 16 rounds of up to 60,000 rows with extreme numbers and patterned strings, to SQLite, PostgreSQL and through an edge, with kills, a local trigger and a local writer | Equal to the source |
-| 6c6823d8 | `tools/planted-bugs` with both `edge-*` patches | Both detected: 6 disks, and 2,735 of 3,596 states |
+| 37aa4397 | `tools/planted-bugs` with both `edge-*` patches | Both detected: 6 disks, and 2,735 of 3,596 states |
 | 92be0dc0 | 1,250 writes that race with reused and swapped keys and unique values, in savepoints too, while the relay is paused or its feed blocked | No foreign row was referenced or delivered. |
 
 ## What broke
