@@ -52,9 +52,11 @@ final class ChildSession implements Link.Listener {
     private boolean hasLostAccess;
 
     private volatile EdgeOffices offices = EdgeOffices.NONE;
+    private volatile boolean hasSentCredentials;
 
     // Owned by the link's thread.
     private @Nullable Handler handler;
+    private @Nullable FeedAcceptor feedAcceptor;
     private Link.@Nullable Listener feed;
     private Runnable releaseHandler = () -> {};
     private long readCount;
@@ -86,6 +88,7 @@ final class ChildSession implements Link.Listener {
     /** The session must already receive {@link #sendChanges}. Called on the link's thread. */
     void start(Handler callHandler, FeedAcceptor feeds, Runnable onRelease) {
         handler = callHandler;
+        feedAcceptor = feeds;
         releaseHandler = onRelease;
         LOG.info("The edge {} of {} has connected", identity.address(), identity.holder());
         // A region's keys take too long for the link's thread. The feed starts behind them.
@@ -93,11 +96,17 @@ final class ChildSession implements Link.Listener {
                 .whenComplete((_, failure) -> link.execute(() -> {
                     if (failure != null) {
                         throw new IllegalStateException("cannot send the credentials", failure);
-                    } else if (!isClosed) {
-                        feed = feeds.openSession(identity.holder() + " at " + identity.address(), () -> offices, link);
                     }
+                    openFeed();
                 }));
         link.schedule(this::onTick, TICK_NANOS);
+    }
+
+    private void openFeed() {
+        if (feed == null && !isClosed) {
+            feed = requireNonNull(feedAcceptor)
+                    .openSession(identity.holder() + " at " + identity.address(), () -> offices, link);
+        }
     }
 
     UpwardCall.Child getIdentity() {
@@ -155,6 +164,7 @@ final class ChildSession implements Link.Listener {
             offices = served;
         }
         if ((isComplete || !changes.isEmpty() || !fingerprints.equals(sentFingerprints))) {
+            hasSentCredentials = true;
             calls.sendNotification(new DownwardCall.Credentials(isComplete, changes, holder.tokenKey(), fingerprints));
         }
         sentFingerprints = fingerprints;
@@ -184,6 +194,10 @@ final class ChildSession implements Link.Listener {
                 calls.handleCall(call, UpwardCall.class, requireNonNull(handler)::handleCall);
             case AccessMessage.Answer answer -> calls.handleAnswer(answer);
             default -> {
+                // The edge's answer to the credentials can overtake the task that opens the feed.
+                if (hasSentCredentials) {
+                    openFeed();
+                }
                 if (feed == null) {
                     throw new MalformedDataException(
                             "unexpected " + message.getClass().getSimpleName() + " before the credentials");
