@@ -75,11 +75,16 @@ final class PromiseChecker {
                 || !before.exceptions().isEmpty()
                 || target.hasDanglingReference(officeId);
         // A table that is replicated again keeps the deletes that were refused at its removal.
+        // Such a row may keep the unique value that another of them needs, whose new children are then held.
+        boolean hasParkedRetiredParent = before.retiredRows().stream()
+                .anyMatch(id -> after.exceptions().get(id) == ExceptionEntry.State.PARKED
+                        && after.rows().containsKey(id));
         // The stale rows of a removed table explain only retained parents.
         requirePromise(
                 mayRefuse
                         || after.exceptions().entrySet().stream()
                                 .allMatch(entry -> before.retiredRows().contains(entry.getKey())
+                                        || (hasParkedRetiredParent && entry.getValue() == ExceptionEntry.State.HELD)
                                         || (hasStaleRows && entry.getValue() == ExceptionEntry.State.RETAINED)),
                 () -> "P5: nothing explains " + after.exceptions());
         if (!before.position().equals(Position.NONE)) {

@@ -13,7 +13,10 @@ import picocli.CommandLine.Option;
 
 /** The optional parts of a run, and the tables and rules that they add to any scenario. */
 final class AddedTables {
-    @Option(names = "--tills", description = "Commit writes to the outbox of every office, and check their outcomes.")
+    @Option(
+            names = "--tills",
+            description =
+                    "Commit writes to the outbox of every office, and check their outcomes. The scenario must delete no office.")
     boolean hasTills;
 
     @Option(names = "--edges", description = "Serve most offices through edges, and move them between two regions.")
