@@ -21,11 +21,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ final class LayoutCatalog {
     private final Map<String, Integer> rootPages = new HashMap<>();
     private final Map<String, String> indexDefinitions = new HashMap<>();
     // The keys of these maps are table names in lower case.
-    private final Map<String, Set<Operation>> triggerOperations = new HashMap<>();
+    private final Map<String, Map<Operation, List<String>>> triggerDefinitions = new HashMap<>();
     private final Map<String, TableLayout> layouts = new HashMap<>();
 
     /** A row of {@code index-fields.sql}. {@code columnId} is -1 for the rowid and -2 for an expression. */
@@ -69,11 +69,13 @@ final class LayoutCatalog {
                             indexDefinitions.put(result.getString(1), result.getString(4));
                         }
                     } else {
-                        triggerOperations
+                        triggerDefinitions
                                 .computeIfAbsent(
                                         Statements.foldAsciiCase(result.getString(3)),
-                                        _ -> EnumSet.noneOf(Operation.class))
-                                .add(TriggerCopies.findOperation(result.getString(4)));
+                                        _ -> new EnumMap<>(Operation.class))
+                                .computeIfAbsent(
+                                        TriggerCopies.findOperation(result.getString(4)), _ -> new ArrayList<>())
+                                .add(result.getString(4));
                     }
                 });
     }
@@ -107,7 +109,19 @@ final class LayoutCatalog {
     }
 
     Set<Operation> getTriggerOperations(TableName name) {
-        return triggerOperations.getOrDefault(Statements.foldAsciiCase(name.name()), Set.of());
+        return getTriggerDefinitions(name).keySet();
+    }
+
+    /** Returns each token of the triggers of {@code operation} on table {@code name}, as a name in lower case. */
+    Set<String> listTriggerNames(TableName name, Operation operation) {
+        return getTriggerDefinitions(name).getOrDefault(operation, List.of()).stream()
+                .flatMap(definition -> SqliteTableDefinition.splitTokens(definition).stream())
+                .map(token -> Statements.foldAsciiCase(SqliteTableDefinition.unquoteName(token)))
+                .collect(Collectors.toSet());
+    }
+
+    private Map<Operation, List<String>> getTriggerDefinitions(TableName name) {
+        return triggerDefinitions.getOrDefault(Statements.foldAsciiCase(name.name()), Map.of());
     }
 
     LocalTable getTable(TableName name) {

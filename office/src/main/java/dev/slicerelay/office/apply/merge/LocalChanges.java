@@ -2,6 +2,8 @@ package dev.slicerelay.office.apply.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.Statements;
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.sqlitefile.ConcurrentChanges;
 import dev.slicerelay.sqlitefile.ConflictException;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
@@ -10,6 +12,7 @@ import dev.slicerelay.sqlitefile.TreeCursor;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,7 @@ final class LocalChanges {
             throws IOException, SQLException {
         List<Integer> keyFields = update.getRows().getKeyFields();
         TreeProbe mergedKeys = new TreeProbe(editor, catalog, requireNonNull(layout.findUniqueTree(keyFields)));
+        boolean replaysLocalValues = mayDeleteTriggersReadLocalValues(localFields);
         changes.compareTree(rootPage, layout.tree().order(), (rowid, previousRecord, record) -> {
             RecordReader previousRow = localFields.completeRecord(requireRow(previousRecord));
             RecordReader row = update.getLocalFields().completeRecord(requireRow(record));
@@ -77,11 +81,22 @@ final class LocalChanges {
             }
             if (mergedKeys.containsPrefix(Fields.selectFields(rowid, row, keyFields), keyFields.size())) {
                 update.putRow(rowid, row);
+            } else if (replaysLocalValues) {
+                throw new ConflictException("another program has changed a local value of a deleted row of table "
+                        + layout.getName() + ", which a trigger reads");
             } else {
                 localFields.replaceSavedValues(rowid, previousRow, row);
             }
         });
         update.sortChanges();
         update.mergeChanges(editor, catalog);
+    }
+
+    /** A replay gives them each row as the merge has found it. A generated column may depend on a local one. */
+    private boolean mayDeleteTriggersReadLocalValues(LocalFields localFields) {
+        Set<String> names = catalog.listTriggerNames(layout.getName(), Operation.DELETE);
+        return layout.local().columns().stream()
+                .filter(column -> names.contains(Statements.foldAsciiCase(column.name())))
+                .anyMatch(column -> column.generated() || localFields.isLocal(layout.findRecordField(column.name())));
     }
 }

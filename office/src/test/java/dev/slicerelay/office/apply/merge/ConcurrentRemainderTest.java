@@ -79,6 +79,20 @@ class ConcurrentRemainderTest {
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED product|7", "PARKED product|9");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"old.shelf", "OLD.\"Shelf\"", "old.aisle"})
+    void deleteTriggerSeesANewLocalValue(String value) throws SQLException {
+        office.executeSql(
+                "ALTER TABLE product ADD shelf",
+                "ALTER TABLE product ADD aisle AS (lower(shelf))",
+                "CREATE TRIGGER record AFTER DELETE ON product BEGIN INSERT INTO removal VALUES (old.id, " + value
+                        + "); END");
+
+        removeProducts("UPDATE product SET shelf = 'a' WHERE id = 900");
+
+        assertThat(office.queryRows("SELECT * FROM removal WHERE note NOTNULL")).containsExactly("900|a");
+    }
+
     /** The trigger takes much longer than a merge may hold the lock, on any machine, because it generates 500 MB of random bytes. */
     @Test
     void slowTriggersAreRepeatedWithoutTheWriteLock() throws SQLException {
