@@ -35,7 +35,13 @@ final class NumberedDeliveries {
             String values = "|" + id + "/" + horizon + "|" + "x".repeat((id * 31 + horizon) % 3000) + "|null";
             changes.add(id >= newCount ? "-product|" + id : (id < oldCount ? "~" : "+") + "product|" + id + values);
         }
-        office.deliverChanges(changes);
+        if (Boolean.getBoolean("slicerelay.splitsMerges")) {
+            // The products' inserts and updates are then one segment, and the price and their deletes another.
+            changes.add((horizon == 1 ? "+" : "~") + "price|1|0|" + horizon + ".00");
+            office.deliverChunks(new SimulatedArrival(office.encodeChanges(changes), () -> {}));
+        } else {
+            office.deliverChanges(changes);
+        }
         return office.findMergeWarning().isEmpty();
     }
 
