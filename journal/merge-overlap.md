@@ -36,13 +36,16 @@ them while the next table arrives, on pages that it commits once.
 | A sequence of merges on the same uncommitted pages, none with a remainder | Chosen. A remainder restarts the merge, once for each process. |
 | Children first, or the indexed columns of all tables first | It would overlap more, but SQL needs parents first and whole rows. Not built. |
 
-One office of each build, with 5.4 million rows, behind links of 4 MB/s, where the host took over half of the cores:
+One office of each build, with 5.4 million rows, behind links of 4 MB/s. The later build has all changes of this file.
 
-| Seconds from the last chunk to the commit | Before | After |
-|---|---|---|
-| Three gains | 6.1, 5.0, 7.3 | 6.1, 3.8, 4.3 |
-| Their losses, which arrive at once | 5.3, 5.7, 4.5 | 5.7, 5.2, 4.6 |
-| CPU-s of the gains | 1.74, 1.62, 1.95 | 1.84, 1.79, 1.91 |
+| | Before | After | Before, with over half of the cores taken | After |
+|---|---|---|---|---|
+| Three gains: seconds from the last chunk to the commit | 0.98, 0.91, 0.91 | 0.42, 0.35, 0.37 | 6.1, 5.0, 7.3 | 6.1, 3.8, 4.3 |
+| Their losses, which arrive at once | 0.69, 0.68, 0.84 | 0.65, 0.61, 1.24 | 5.3, 5.7, 4.5 | 5.7, 5.2, 4.6 |
+| CPU-s of the gains | 1.29, 0.98, 0.96 | 1.56, 1.02, 1.09 | 1.74, 1.62, 1.95 | 1.84, 1.79, 1.91 |
+| Of the losses | 0.73, 0.69, 0.82 | 0.87, 0.79, 1.08 | 1.46, 1.57, 1.41 | 1.69, 1.64, 1.41 |
+
+The losses' additional CPU time is unexplained. Each came two seconds after a gain, whose checkpoint is the first suspect.
 
 The gain is at most the time in which the prices arrive, plus about 0.1 s of decoding and sorting. It costs 50 ms, because the prices' check reads the products' keys back from the disk.
 So only the first six merges on four cores start early.
@@ -60,11 +63,11 @@ So only the first six merges on four cores start early.
 ## The JVM
 
 Every gain had a full collection of 50 to 59 ms. The periodic one, which should precede it, took the seven young collections of five seconds at peak load for a large delivery.
-With a limit of twelve, one of four moves had one. The first merge had another for the code cache. Inline concatenation and these changes took 1 to 3 MiB from the peak.
+With a limit of twelve, one of four moves had one. The first merge had another for the code cache. With these changes and inline concatenation, the peak memory was 3 MiB lower in one comparison and 1 to 3 MiB higher in another, at 97 to 99 MiB.
 
 ## What stands in the way
 
-A gain still takes 1.1 to 1.25 CPU-s, against a target of 0.5. By the profile of a later gain, in ms:
+A Finvale gain on an evicted file still takes 1.0 to 1.25 CPU-s with its live deliveries. A cached office with fewer indexes takes 0.53 to 0.61, against a target of 0.5. A profile of the former has about these ms:
 
 | | |
 |---|---|
