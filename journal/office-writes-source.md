@@ -103,3 +103,18 @@ decides a device's writes, and the relay plans the next 56 only after the commit
 The first three rows are from `pg_stat_statements`, in a run of 30,000. The aim of 30 s allows 300 µs in all. Planning during the previous transaction
 would hide most of the last row, and still leave over 40 s. The aim needs one statement for the equal operations of many writes, which changes the order in
 which triggers see them, and must be undone for each refusal. That was not built.
+
+### The last measurements
+
+On the same four cores, with no time taken by the host, while a second office received a change about every 80 ms:
+
+| 100,000 writes | Time, s | Source CPU, s | The relay's write threads, s | The other office's p99 lag, s |
+|---|---|---|---|---|
+| Sales of three rows, with a profiler, before proofs of an old position were cached | 76.6 | 47.3 | 14.7 | 0.13 |
+| The same, with the cache and later changes of other parts | 53.9, 57.2 | 39.8, 42.2 | 9.2 in the first | 0.12, 0.09 |
+| Single inserts | 37.2 | 22.1 | 5.4 | 0.14 |
+
+The cache removed 27% of the write threads' samples, so it explains at most 5 s of that gain. The source's figure includes its work for the relay's feed.
+
+A PL/pgSQL loop that runs only the sale's three statements, each sale in a subtransaction, takes 173 µs of CPU for each. That is 17 of the 30 s, before any permission check, log entry, receipt, round trip or `fsync`. A device's writes are
+ordered, so they cannot use a second backend. Both backlogs therefore miss the aim, and for sales it still needs one statement for many writes.
