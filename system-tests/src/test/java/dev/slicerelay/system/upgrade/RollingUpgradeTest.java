@@ -177,15 +177,18 @@ class RollingUpgradeTest {
     @EnumSource(DatabaseKind.class)
     void officeOfThePreviousReleaseGetsItsOutboxWhenItIsUpgraded(DatabaseKind kind) {
         fleet.runInit(CURRENT, RULES + "writes: [{table: sale, insert: true}]").requireSuccess();
-        fleet.startRelay(CURRENT);
+        RelayProcess relay = fleet.startRelay(CURRENT);
         OfficeProcess office = startOffice(PREVIOUS, "1", kind);
         waitForOffices(CURRENT, List.of(office));
+        relay.stop();
         fleet.restartNode(office, CURRENT);
-        source.execute(WRITE_SALES);
-        waitForOffices(CURRENT, List.of(office));
+        await().atMost(ClusterFixture.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> office.getDatabase().queryLong("SELECT count(*) FROM sale_merged") > 0);
 
         office.getDatabase().execute("""
                 INSERT INTO slicerelay_outbox (operations) VALUES ('[{"insert": "sale", "values": {"amount": 777}}]')""");
+        relay.start();
 
         await().atMost(ClusterFixture.TIMEOUT)
                 .untilAsserted(() -> assertThat(office.getDatabase().queryRows("SELECT state FROM slicerelay_outbox"))

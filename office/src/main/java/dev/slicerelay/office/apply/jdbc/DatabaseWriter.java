@@ -28,6 +28,7 @@ import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import dev.slicerelay.office.apply.strategy.StrategySelector;
 import dev.slicerelay.office.apply.strategy.StrategySelector.SchemaChange;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.office.apply.outbox.OutboxObjects;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -96,6 +97,7 @@ final class DatabaseWriter implements AutoCloseable {
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
         storedSchema = stateTables.readSchema();
+        OutboxObjects.createIfMissing(dialect, storedSchema);
         executor.getChangeLog().readState();
         local = LocalState.readState(dialect, stateTables);
         try {

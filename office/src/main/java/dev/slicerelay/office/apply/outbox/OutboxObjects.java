@@ -99,6 +99,16 @@ public final class OutboxObjects {
         }
     }
 
+    /** Creates the outbox of a database in which release 0.3.0, which has none, has stored {@code stored}. */
+    public static void createIfMissing(Dialect dialect, @Nullable Schema stored) throws SQLException {
+        if (stored != null && ReceiptTable.findTable(stored).isPresent()) {
+            OutboxObjects objects = new OutboxObjects(dialect, stored, stored);
+            if (!objects.statements.listViews().contains(objects.statements.getStateName(RECEIPT_VIEW))) {
+                objects.updateObjects();
+            }
+        }
+    }
+
     /** Creates the tables and records the names of the next schema. Returns whether that has written anything. */
     public boolean createTables() throws SQLException {
         boolean hasCreated = statements.createTables();
