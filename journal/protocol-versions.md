@@ -46,3 +46,7 @@ The relay instead sends the numbers of later deletes and inserts, and the limit 
 Three relays and 30 offices of 0.3.0 on one machine, with a round trip of 40 ms and 1,000 updates a second that every office receives. In one run of
 an upgrade, a rollback, three upgrades and `init`, no office was more than 0.62 s behind, against 0.26 s without a restart. The largest delivery had
 510 of an office's 20,004 rows, and `verify` passed. The store was small, so the run says nothing about the time of a rebuild.
+
+Later runs on the final formats followed only the changelog, with local data, parked and retained rows, a pause and offline offices.
+[The manual](../docs/performance.md#upgrading) has their figures. They found one bug: an office that had received rules with `writes` under 0.3.0 got its outbox only with
+its first delivery after the upgrade. It now creates it when it opens the database.
