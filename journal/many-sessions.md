@@ -80,5 +80,6 @@ offices had read it. A row then cost 5 µs in place of 2, which is more than the
 | Slices only | 8.7 | 15.9 | 19.7 | 14.8 | 13.5 | 14.7 s |
 | With shared intervals | 8.7 | 14.1 | 10.2 | 0.6 | 0.5 | 1.1 s |
 
-That is one run each, while the host took 28 to 50% of the processors, more in the first row. With 5,000 offices at peak load and half of the processors taken, the relay never caught up, also without the loops:
+That is one run each, while the host took 28 to 50% of the processors, more in the first row. With 5,000 offices at peak load and a quiet host, p99 was 15.4, 0.3 and 0.5 s in the three intervals after the loops,
+against 25, 27 and 24 s with slices only. With half of the processors taken, the relay never caught up, also without the loops:
 it had one core, and needs 2.2. Once the lag passes 45 s, each office needs a scan.
