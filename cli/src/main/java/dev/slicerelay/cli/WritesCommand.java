@@ -177,7 +177,7 @@ final class WritesCommand {
             name = "retry",
             description = {
                 "Decide rejected writes again, oldest first, under the present rules and rows. Exits 1 if one stays rejected.",
-                "A retry accepts the doubt behind expired, reused_write_id, unproven_reference, lost_key and dropped_column."
+                "A retry accepts the doubt behind expired, reused_write_id, unproven_reference, lost_key, lost_schema and dropped_column."
             },
             footer = {"  slicerelay writes retry 5f0c1e2ab37d4c90", "  slicerelay writes retry --office 7 --all"})
     static final class Retry extends ChangeCommand {

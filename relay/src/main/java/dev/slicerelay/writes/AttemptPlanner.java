@@ -58,8 +58,12 @@ final class AttemptPlanner {
     }
 
     NameScope getScope(long namesId) {
-        long knownId = rules.names().stream().anyMatch(names -> names.id() == namesId) ? namesId : 0;
+        long knownId = hasNames(namesId) ? namesId : 0;
         return scopes.computeIfAbsent(knownId, _ -> new NameScope(rules.rules(), rules.names(), knownId));
+    }
+
+    private boolean hasNames(long namesId) {
+        return rules.names().stream().anyMatch(names -> names.id() == namesId);
     }
 
     boolean isLost(Position position) {
@@ -117,6 +121,11 @@ final class AttemptPlanner {
                                 + OfficeWrite.MAX_OPERATIONS_BYTES);
             }
             boolean isLost = isLost(write.position());
+            if (isLost && !hasNames(write.namesId()) && !attempt.isWaived(Cause.LOST_SCHEMA)) {
+                throw new RejectedException(
+                        Cause.LOST_SCHEMA,
+                        "a restore of the source has lost the schema under which it was made, so its names may now denote other tables or columns");
+            }
             Means means = new Means(
                     attempt,
                     !isLost && write.position().horizon() >= batch.firstHorizon,

@@ -24,6 +24,8 @@ public enum Cause {
     DROPPED_COLUMN,
     /** It names a key that a lost history of the source may have generated. */
     LOST_KEY,
+    /** It was made under names that only a lost history of the source had. */
+    LOST_SCHEMA,
     /** The source raised an error. */
     SOURCE_ERROR;
 

@@ -377,4 +377,22 @@ class ExactlyOnceTest {
                 .containsExactly("1 at 1", "2 at " + source.queryLong("SELECT id FROM sales_order WHERE id > 3"));
         assertThat(fixture.retryWrite(doubtful)).startsWith("applied");
     }
+
+    @Test
+    void writeUnderNamesThatARestoreHasLostWaitsForAnOperator() throws Exception {
+        fixture.install(SHOP_SCHEMA + "INSERT INTO sales_order (customer_id) VALUES (1)", SHOP_RULES);
+        var _ = fixture.getRelay(0);
+        fixture.awaitCondition("SELECT count(*) = 2 FROM slicerelay.key_watermark");
+        Position backup = fixture.getPosition();
+        Position lost = new Position(backup.epoch(), backup.horizon() + 100, backup.createdMicros() + 1);
+        fixture.acceptHistory();
+        OfficeWrite known =
+                fixture.createWrite("known", "[{'insert': 'sales_order', 'values': {'customer_id': 1}}]", lost);
+        OfficeWrite unknown = new OfficeWrite("unknown", -1, lost, known.namesId() + 1, known.operations());
+
+        assertThat(fixture.decideWrites("1", known, unknown))
+                .map(receipt -> receipt.replaceFirst("(:| \\[).*", ""))
+                .containsExactly("applied", "rejected lost_schema");
+        assertThat(fixture.retryWrite(unknown)).startsWith("applied");
+    }
 }

@@ -22,7 +22,7 @@ public final class WriteChecker {
     private static final Pattern WRITE_ID = Pattern.compile("(?<=\"writeId\" ?: ?\")" + TillWrite.ID_PREFIX + "\\d+");
 
     /** The further causes for which a write from a lost history may be rejected. */
-    private static final Set<String> LOST_HISTORY_CAUSES = Set.of("lost_key", "unproven_reference");
+    private static final Set<String> LOST_HISTORY_CAUSES = Set.of("lost_key", "lost_schema", "unproven_reference");
 
     private final WriteRecord record;
     private final Map<Long, List<Effect>> effectsBySerial;
