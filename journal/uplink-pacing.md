@@ -114,7 +114,7 @@ The slow relay of that tail sent 11 MB/s although the uplink was empty, and an e
 Those runs added the 40 ms to running machines, and a connection's base round trip is its minimum over five to ten minutes. With a base of 1 ms, every ping is 40 ms late, and only the rule by the transfers' own rate lets
 the window grow. For two transfers of 5.5 MB/s that rule gave 2.8, which rounds down to 2. **A relay that one pause had pushed to two transfers stayed there, at 11 MB/s.** From three it recovered.
 
-This explains the rate and the rarity, but no trace of such a move exists, and it is not known for each run when the delay was added. A backup line causes the same change of route.
+This explains the rate and the rarity, but no trace of the fleet's move exists, and it is not known for each run when the delay was added. A backup line causes the same change of route.
 
 | Change | Effect in the model |
 |---|---|
@@ -125,5 +125,15 @@ The added transfer does not restore a relay's share while the others keep the up
 
 With those changes the rig ran once at 300 Mbit/s, with the round trip raised from 1 to 40 ms, while the host took half of the processors. The base followed the route, but the moves took 25 and 24 s where the bytes need 8.
 Pings were 100 ms late, the forwarder was starved too, and windows of one or two measured almost no rate, because a transfer counts only after five steps without a wait. So a second fixed point exists under noise.
-A relay now remembers the rate that the uplink has carried, and always admits the transfers that reach it without a queue: five for a third of 1 Gbit/s. That is tested in the model only.
+A relay now remembers the rate that the uplink has carried, and always admits the transfers that reach it without a queue: five for a third of 1 Gbit/s.
 Counting every step after a transfer's first five would raise all windows, as the rejected change did, and was not tried without real machines.
+
+**On a quiet host the rig then reproduced the tail.** Three relays, 100 gainers of 150 offices, 300 Mbit/s, and the same change of route; the bytes need 8.2 s. The builds alternated twice, with three moves in each run.
+The three changes were not measured apart.
+
+| Last gainer, s | First move, in cold code | Later moves |
+|---|---|---|
+| Before | **25.3**, 12.4 | 11.7, 11.5, 13.2, 12.6 |
+| After | 14.3, 12.5 | 9.4, 9.0, 9.1, 9.8 |
+
+In the move of 25.3 s, one relay's trace shows a window of 1 for 22 s, with a base of 4 to 9 ms and a delay of 28 to 63 ms. The other offices' p99 lag was 0.1 to 0.4 s with both builds.
