@@ -41,6 +41,13 @@ chunk of a statement, so two fifths of that update became records, until the wri
 **The aim is missed.** Of the 21 CPU-s, parsing both images of each record takes 7, comparing with the stored rows 4, packing 2, the compiler 3 and the spill 2. No other step has a tenth.
 A transaction that deletes and inserts the same keys is still reduced in partitions, and deletes are applied by one thread.
 
+With row triggers, which write one journal tuple for each row, the relay is about as fast as that of 0.3.0. These are seconds of delay with 3 million rows on four cores that the source shared, one run each:
+
+| | `COPY`, in a cold process | `UPDATE` | One that changes nothing | `DELETE` of half |
+|---|---|---|---|---|
+| 0.3.0 | 5.5 | 3.7 | 2.5 | 2.3 |
+| 0.4.0 | 6.2 | 2.8 | 0.2 | 2.2 |
+
 ## A backlog of small batches
 
 `SliceStoreBenchmark` with 30 million rows reached 40,000 changes a second in batches of 250, on a machine that lost a fifth of its CPU to its host. The profile is flat: the stages take 21% of the writer,
@@ -48,3 +55,6 @@ linking 19%, storing 18%, maintenance 18%, the change set 10%, and waking the re
 
 Batches of 25,000 reached 96,000, with a quarter of the writer's time for each change. So only merged horizons could come near 300,000. They stay rejected for the reason in
 [journal-backlog.md](journal-backlog.md): an office or an edge that stopped at a skipped horizon would need a comparison.
+
+After [a cheaper union](list-move-closure.md#a-third-pass-one-array-of-shared-bitmaps), the store alone applies 170,000 changes a second with 386 million rows. A whole relay drained 80,000 in `relay-backlog`, on four shared
+cores and with a profiler, while its compiler took three quarters as much CPU as its writer. The writer was busy throughout, and a quarter of its samples were plain cache misses. The aim of 300,000 is missed.
