@@ -28,7 +28,7 @@ more than a tenth. The queries were timed in `psql` before and after; the relay'
 | The store's search for the rows of the new, empty partition | 10 for 300,000 rows, and linear | Skipped |
 
 The harness started `slicerelay wait` right after the statement, and that JVM was suspected of taking the relay's cores. It now starts later,
-which changed nothing measurable: 1.5 to 2.2 s before, and 1.5 to 2.6 s after.
+which changed nothing measurable on a busy host: 1.5 to 2.2 s before, and 1.5 to 2.6 s after.
 
 ## Result
 
@@ -37,9 +37,10 @@ which changed nothing measurable: 1.5 to 2.2 s before, and 1.5 to 2.6 s after.
 | Case | Delay, s | 0.3.0 |
 |---|---|---|
 | `new-partition` | 1.5–2.6 | 8.4–11.8 |
+| `new-partition`, later, while the host took nothing | 0.42–0.63 | 1.01–1.45 |
 | `uncaptured-tables` | 0.5–1.0 | Not run |
 | `uncaptured-tables --tables 0` | 0.5–1.1 | Not run |
 
-Uncaptured tables no longer matter. A new partition misses its aim: even a column in a tiny schema takes 0.5 s on that machine, and each partition is still
+Uncaptured tables no longer matter. A new partition met its aim in one of five rounds on the quiet host. Each partition is still
 visited by the checksums, the compilation, the trigger check, the fingerprints and 700 kB of JSON. The next step would be a stored checksum for each
 partition, so that only the changed ones are read and stored again. It changes the state's format and the compiler's input, and was not built.

@@ -153,5 +153,5 @@ Nulling columns by name with `jsonb_populate_record` needs no planning. It was r
 - **Bulk writes with the row trigger.** An uncaptured `COPY` took 1.6 to 2.1 µs of CPU for each row, and 9.5 to 13.2 µs with a trigger of one unguarded `INSERT`.
   No body of a row trigger comes near 1.4 times.
 - **A counter beside a large value.** The trigger must read and compare the value, which the uncaptured update never touches, and plan a query. That is about
-  190 µs for each row, as much as a whole uncaptured transaction.
+  190 µs for each row, at least as much as a whole uncaptured transaction.
 - **Excluded columns** are still journaled when they change, for the reason under [Unchanged large values](#unchanged-large-values).
