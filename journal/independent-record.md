@@ -71,7 +71,18 @@ These ran on 4 cores, which a run with edges saturates, while the host took up t
 | c0a75f17 | `libraries` 407, tills, edges, less load at the source | | not checked | | | Failed: 11; then its data was deleted by mistake |
 | 75f015dd, on 32 shared cores with 5% idle | `clinics` 204 again | 26 | 1,682 | 5,135 | | Failed: 11, at two devices whose edge had needed 15 and 27 s to restart |
 
-No run of the product had a wrong office state, a lost, duplicated or partial write, or lost local data.
+These had enough CPU time. All had tills and edges.
+
+| Product, machine | Scenario, seed, options | Faults | States | Writes | Local snapshots | Longest wait for writes | Result |
+|---|---|---|---|---|---|---|---|
+| 194558f3, 8 idle cores | `clinics` 204 | 133 | 5,096 | 15,999 | | 5.4 s | Passed |
+| The same | `wholesale` 408, local data | 65 | 3,359 | 9,930 | 2,725 | 10.7 s | Passed |
+| The same | `libraries` 407 | 58 | 3,425 | 7,979 | | 5.0 s | Failed: 14 |
+| The same | `depots` 409 | 5 | 148 | 406 | | | Failed: 15 |
+| 194558f3, 32 shared cores | `wholesale` 410, local data | 74 | 2,963 | 8,158 | 2,041 | 3.4 s | Failed: 16 |
+| With the fixes of 14 and 16, the same cores | `wholesale` 410 again | 64 | 2,505 | 7,972 | 2,011 | 15.0 s | Passed, but lost no migration |
+
+No run of the product had a wrong office state, a lost, duplicated or partial write, or lost local data. One had writes with wrong values.
 
 ### Other checks
 
@@ -80,6 +91,7 @@ No run of the product had a wrong office state, a lost, duplicated or partial wr
 | 815b06ba | A till in Python, written from the manual alone: 17 writes with its link down, then up, and a retry | It worked at the first attempt. The manual did not say that `wait` ignores pending writes, that an insert accepts invalid JSON, what `result` has after an `add` or a delete, and how a function gives a reason. |
 | 37931da5 | 16 rounds of up to 60,000 rows with extreme numbers and patterned strings, to SQLite, PostgreSQL and through an edge, with kills, a local trigger and a local writer | Equal to the source |
 | 37aa4397 | `tools/planted-bugs` with both `edge-*` patches | Both detected: 6 disks, and 2,735 of 3,596 states |
+| 194558f3 | 10,000 seeds of the simulation, a quarter with edges | 14 failed. In 13, an edge could not prepare a delivery and made the office reconnect. In one, the checker did not expect a row to be held behind a unique conflict with a row whose delete had been refused. |
 | 92be0dc0 | 1,250 writes that race with reused and swapped keys and unique values, in savepoints too, while the relay is paused or its feed blocked | No foreign row was referenced or delivered. |
 
 ## What broke
@@ -99,19 +111,24 @@ No run of the product had a wrong office state, a lost, duplicated or partial wr
     now has the office's present position. Three devices had also needed over 60 s to send their
     lost writes again, at a load average of 150. With that fix and less load, the same seed passed once, and decided all writes within 1.5 s.
 11. Writes were pending for over 60 s after all faults had healed. A device got 1 to 3 decisions a second, and offers 5. The tills' writes are
-    unusually hard: about a third are rejected, and their customers keep moving. The first guess, that a build on the same cores was the cause,
-    was wrong. Three costs were found, each of which an overloaded machine multiplies:
+    unusually hard: about a third are rejected, and their customers keep moving. With enough CPU time the same seed passed, though on a later
+    build. Three costs were found, each of which an overloaded machine multiplies:
     - A proof about a changed parent waited for the relay's lag. Since f3c4ca53 it reads the journal.
     - With 20 ms added to the source's round trip, a backlog of 200 writes took 1.2 s. With every fourth rejected, it took 2 to 4 s, but 10 to 16 s if
       the cause was `forbidden_reference`.
     - After a split brain, five devices on one relay resent 1 or 2 writes a second each, and three on another 7 to 10. A thread dump suggests that
-      they shared the two connections that wait for the ledger.
+      they shared the two connections that wait for the ledger. Fewer writes wait for it since, and the wait no longer keeps a device there.
 12. The test was wrong: it expected the states in `_slicerelay_exception` in lower case, as the manual wrote them.
 13. The test was wrong: an edge without relays turned away another edge during a failover, with a warning that the test did not list.
+14. An edge's subscription overtook its parent's task that opens the feed. It lost the connection with a protocol error, and reconnected. Fixed.
+15. The test does not support tills in a scenario that deletes offices. The first failure came 0.16 s after the office was rightly emptied.
+16. **81 writes put their values in the wrong columns.** A failover had lost a migration that swapped two names, and with it the source's record of the
+    names under which the writes were made. The relay then used the present names. It now rejects such a write as `lost_schema`, and the test allows that
+    cause for a write from a lost history. The record seldom loses a migration, so a restore by script confirmed both the bug and the fix.
 
 ## Not covered
 
-- Time limits on an idle machine, large data, and merges large enough for direct I/O. The store's compaction is not counted.
+- Large data, and merges large enough for direct I/O. The store's compaction is not counted.
 - Network traffic, hostile edges, the revocation of an edge or behind one, rotations, `writes retry`, the 90 days of receipts, and power loss
 - Pauses and revocations during a failover, and migrations of the tables that have local data
 - Tills or local data in a scenario that deletes offices
