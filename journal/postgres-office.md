@@ -158,5 +158,8 @@ The move took 8.5 s with logical replication and 4.0 s with PostgreSQL offices, 
 The first attempt for the offices gave no move: the search found no rate at which lag p99 stayed within a second while the load was also reached. It was 1.2 s at 1,000 changes a second,
 where the offices' server used 0.9 cores and their processes 0.5, against 0.4 for all subscribers. The second attempt omitted that search, and moved under the same load as the peer.
 
-What stands in the way is the server's own work. In three alternating runs of a gain of 483,000 rows, the office cost its server 0.95 to 1.01 times a bare binary `COPY` with the grant, and
+On a quiet host, and without the search, the move took 3.4 s with logical replication, 3.1 s with these offices and 2.6 s with those of 0.3.0, one run each. So at this size the release shows no gain
+over 0.3.0. That was not profiled.
+
+For a large move, what stands in the way is the server's own work. In three alternating runs of a gain of 483,000 rows, the office cost its server 0.95 to 1.01 times a bare binary `COPY` with the grant, and
 0.83 to 1.03 times without. So a faster move needs fewer rows or indexes, and the peer's move writes no products.
