@@ -185,3 +185,8 @@ Half, 90% and all of the machines had committed after 3.4–4.2, 4.4–5.4 and 5
 - **The first load** took about 340 s from the start of the office machines' processes, against 327 s.
 
 Behind 1 Gbit/s, that commit needed 31.2 s. Without its [change of the uplink window](uplink-pacing.md) it needed 21.9 s (19.3–37.0), so that change is reverted.
+
+## With merges during the transfer
+
+Offices now merge complete tables while later chunks arrive, a gain is 12% smaller, and the uplink window and the resumption of transfers have changed. Does the move reach 5 s, does the tail behind
+1 Gbit/s remain, and how long does a move take whose uplink fails?
