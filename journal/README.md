@@ -112,6 +112,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Set-up and maintenance operations](breadth.md)
 - [The move at full size](full-size-move.md)
 - [A chain of 20,000 offices](chain.md)
+- [Faults at full size](faults-at-scale.md)
 
 ## Tests and reviews
 

@@ -97,7 +97,6 @@ its lag figures, so those of the moves use one transaction in twenty. Because fe
 second. That matches the SQL check of a reference to a product, which runs when the relay has no quick proof. It looks for any of the product's order lines in the office's slice, and a popular product has very many. A
 backlog makes positions older and quick proofs rarer, so the state would sustain itself. No statement was traced, and the trigger is unknown: the second run had the same code for writes, and showed no such backlog.
 [That check is now bounded](write-references.md).
-The likely fix is to search the ledger for a proof before that check.
 
 ## The fourth run
 
