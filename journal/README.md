@@ -114,11 +114,8 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [A chain of 20,000 offices](chain.md)
 - [Faults at full size](faults-at-scale.md)
 
-## Tests and reviews
+## SQLite's pages
 
-- [Limits that remain, and why](forced-limits.md)
-- [Checks that had been eased, and unexplained failures](restored-checks.md)
-- [The fault test met a damaged file of saved pauses](fault-test-damaged-pauses.md)
 - [Merging sorted changes into SQLite's b-trees](btree-merge.md)
 - [Deliveries as page merges](page-merge.md)
 - [Fewer passes in a page merge](merge-passes.md)
@@ -131,30 +128,40 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [How little a merge can cost under C1](merge-floor.md)
 - [Merging during the transfer, and what else delays a merge](merge-overlap.md)
 - [Protecting an office's database, and testing its durability](office-files.md)
-- [The deterministic simulation](simulation.md)
-- [The simulation runs the production feed and apply](simulation-production-code.md)
-- [How the fault test knows the right answer](fault-test.md)
-- [Soaks](soak.md)
-- [Independent audit of the promises](promise-audit.md)
+
+## Rules, migrations and operations
+
 - [Schema changes within a session, and their cost at an office](schema-in-session.md)
 - [Refusals inside a migration](migration-refusals.md)
-- [Fuzz test of schema and rule changes](migration-fuzz.md)
 - [Pauses, removal limits and the dry run](operator-controls.md)
 - [Declared references and citext keys](declared-references.md)
 - [Checking citext keys at the office](citext-orphans.md)
 - [Time windows](time-windows.md)
 - [Tables without a key](keyless-tables.md)
 - [Deep recursion in plan and verify](deep-recursion.md)
+- [Pending definitions](pending-definitions.md)
+- [Enums and extension types at PostgreSQL offices](office-types.md)
+- [When an office was last current](freshness.md)
+- [Partitions that another role owns](other-roles-partitions.md)
+
+## Tests and reviews
+
+- [The independent record](independent-record.md)
+- [Limits that remain, and why](forced-limits.md)
+- [Checks that had been eased, and unexplained failures](restored-checks.md)
+- [The fault test met a damaged file of saved pauses](fault-test-damaged-pauses.md)
+- [The deterministic simulation](simulation.md)
+- [The simulation runs the production feed and apply](simulation-production-code.md)
+- [How the fault test knows the right answer](fault-test.md)
+- [Soaks](soak.md)
+- [Independent audit of the promises](promise-audit.md)
+- [Fuzz test of schema and rule changes](migration-fuzz.md)
 - [Audit of assumptions](audit-of-assumptions.md)
 - [Audit of the manual's caveats](manual-audit.md)
 - [Design review](design-review.md)
-- [Pending definitions](pending-definitions.md)
 - [The test suite's CPU time](test-time.md)
-- [Enums and extension types at PostgreSQL offices](office-types.md)
-- [When an office was last current](freshness.md)
 - [The upgrade from 0.1.0, and a review against SQLite](upgrade-and-sqlite-review.md)
 - [Slicing two applications' schemas from the manual](application-schemas.md)
-- [Partitions that another role owns](other-roles-partitions.md)
 - [Measuring the release against 0a2237c](release-measurements.md)
 
 ## Bugs
