@@ -71,7 +71,7 @@ These ran on 4 cores, which a run with edges saturates, while the host took up t
 | c0a75f17 | `libraries` 407, tills, edges, less load at the source | | not checked | | | Failed: 11; then its data was deleted by mistake |
 | 75f015dd, on 32 shared cores with 5% idle | `clinics` 204 again | 26 | 1,682 | 5,135 | | Failed: 11, at two devices whose edge had needed 15 and 27 s to restart |
 
-These had enough CPU time. All had tills and edges.
+These had enough CPU time. All had tills, and all but one had edges.
 
 | Product, machine | Scenario, seed, options | Faults | States | Writes | Local snapshots | Longest wait for writes | Result |
 |---|---|---|---|---|---|---|---|
@@ -81,6 +81,7 @@ These had enough CPU time. All had tills and edges.
 | The same | `depots` 409 | 5 | 148 | 406 | | | Failed: 15 |
 | 194558f3, 32 shared cores | `wholesale` 410, local data | 74 | 2,963 | 8,158 | 2,041 | 3.4 s | Failed: 16 |
 | With the fixes of 14 and 16, the same cores | `wholesale` 410 again | 64 | 2,505 | 7,972 | 2,011 | 15.0 s | Passed, but lost no migration |
+| The same | `wholesale` 411, only failovers that lose commits, no edges | 12 | 14,038 | 22,877 | | 2.1 s | Passed, with 543 writes rejected as `lost_schema` |
 
 No run of the product had a wrong office state, a lost, duplicated or partial write, or lost local data. One had writes with wrong values.
 
@@ -91,7 +92,7 @@ No run of the product had a wrong office state, a lost, duplicated or partial wr
 | 815b06ba | A till in Python, written from the manual alone: 17 writes with its link down, then up, and a retry | It worked at the first attempt. The manual did not say that `wait` ignores pending writes, that an insert accepts invalid JSON, what `result` has after an `add` or a delete, and how a function gives a reason. |
 | 37931da5 | 16 rounds of up to 60,000 rows with extreme numbers and patterned strings, to SQLite, PostgreSQL and through an edge, with kills, a local trigger and a local writer | Equal to the source |
 | 37aa4397 | `tools/planted-bugs` with both `edge-*` patches | Both detected: 6 disks, and 2,735 of 3,596 states |
-| 194558f3 | 10,000 seeds of the simulation, a quarter with edges | 14 failed. In 13, an edge could not prepare a delivery and made the office reconnect. In one, the checker did not expect a row to be held behind a unique conflict with a row whose delete had been refused. |
+| 194558f3 | 10,000 seeds of the simulation, a quarter with edges | 14 failed. In 13, an edge could not prepare a delivery and made the office reconnect. In one, the checker did not expect a row to be held behind a unique conflict with a row whose delete had been refused. At 6a393ea6, that seed and 12 of the 13 were repeated, and passed. |
 | 92be0dc0 | 1,250 writes that race with reused and swapped keys and unique values, in savepoints too, while the relay is paused or its feed blocked | No foreign row was referenced or delivered. |
 
 ## What broke
