@@ -101,3 +101,21 @@ backlog makes positions older and quick proofs rarer, so the state would sustain
 ## The fourth run
 
 Do office writes now keep up at the profile's full rate, and what did the cheaper membership log, the edges' shared encoding and the offices' checkpoints gain?
+
+Commit 194558f3 ran `chain --moves 2 --seconds 24`. **The moves took 255 and 236 s.** Fifteen offices were exact. The role `load` then ran out of its 5 GB of heap, so the figures come from the machines' reports, and count
+from the creation of the move's horizon. Lag, the times of the edges' faults and the check of the number of orders were lost with it.
+
+| Seconds until half, 90% and all had | The first message | The last chunk | Committed | The same for the machines |
+|---|---|---|---|---|
+| Move 1 | 12.4, 18.3, 40.3 | 31, 94, 176 | 48, 113, **255** | 79, 178, 255 |
+| Move 2 | 13.4, 15.2, 19.1 | 27, 82, 234 | 42, 103, **236** | 68, 231, 236 |
+
+The median office is as fast as before, with twice the load. The tail is longer.
+
+- **The first 12 s:** an edge received the move's 1.17 million rows in 1.3 to 9 s, mostly 3 to 7, and committed them in 0.5 to 3.5 s, once 7.7. The other 2 to 12 s passed before its feed began.
+- **The spread of the machines** follows their regions. Those that ended after 25 s had 19 to 31 moving offices, and most others about 75. A median machine was 44–48% in user mode, 27–37% in the kernel and 7–16% idle.
+- **The last machines** either lost 32–45% of their CPU to their hosts, or waited for an edge. One edge lost 54–61%, and its region's last chunk came after 234 s in move 2. The edges of another slow region lost 8–31%, and had about
+  10% of idle time. Offices do not leave a slow edge that still delivers. Region 9's slow transfers in move 1 were not examined.
+- **Office writes no longer collapse, but they are slow.** The source decided 780 a second in one sample, where about 600 were offered, and all 517,346 were decided by the end. Their median wait was 12.5 s already at peak load,
+  and their p99 280 to 540 s. The source had about a quarter of its CPU idle. The cause is open. Of those writes, 0.9% were rejected, mostly as `forbidden_reference`; nobody checked whether a move explains each.
+- Of 1.9 million local writes, 1,488 failed, 680 of them on one machine.

@@ -24,7 +24,7 @@ Offices followed the central relays. Ten were exact afterwards, and none of 655,
 
 - **The resumption of transfers gave first.** After the uplink returned, offices connected within 4 s, but only 2 to 7 gainers a second finished. A resumed transfer looked up the key of each of its
   500,000 rows, which took a quarter of a relay's CPU. The catch-up that follows it scanned the slice, on three threads. In the first trial most offices were also at one relay, after the earlier fault.
-  [The last run](full-size-move.md#with-merges-during-the-transfer) has the result of the fix.
+  A resumed gain now costs a relay a third of that CPU, and needs no scan within 45 s. **That has not run on a fleet.**
 - A relay keeps its connections to the source through a partition that is shorter than its timeout of 30 s. TCP then doubles its wait before each retransmission, so the delay after the
   repair can be nearly as long as the partition. That is the likely cause of the 15 s; no packet was traced. A shorter timeout would end long statements, so it stays.
 
