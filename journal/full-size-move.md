@@ -190,3 +190,41 @@ Behind 1 Gbit/s, that commit needed 31.2 s. Without its [change of the uplink wi
 
 Offices now merge complete tables while later chunks arrive, a gain is 12% smaller, and the uplink window and the resumption of transfers have changed. Does the move reach 5 s, does the tail behind
 1 Gbit/s remain, and how long does a move take whose uplink fails?
+
+**These runs answer none of that, because about a sixth of the office machines had slow disks.** Commit 194558f3 ran `full-fleet --seed 2701` three times on one set of machines. Each run was ended early for lack of
+time, so the harness compared no office, and by its rules there is no result. The times come from the offices' delivery logs.
+
+1. One relay's host took 47–61% of its CPU. The first load took 690 s, with the other relays idle at the end, and that machine was replaced. Two moves then each needed minutes on a few office machines. Their disks
+   served 450 to 900 single reads a second, where the median was 12,000. Those three machines were replaced.
+2. One move took 74 s on a machine whose reads had a mean latency of 28 ms, and at most 21 s on the others. It was replaced.
+3. No machine was replaced during the last run:
+
+| Seconds until half, 90% and all of the offices had | The first message | The last chunk | Committed | Mean read latency of the last machine |
+|---|---|---|---|---|
+| Move 1 | 1.5, 1.9, 4.4 | 3.3, 4.3, 4.8 | 6.6, 10.2, **52** | 18 ms |
+| Move 2 | 1.1, 1.3, 33 | 2.7, 3.7, 34 | 5.2, 10.0, **62** | 23 ms |
+| Move 3 | 0.8, 1.0, 1.2 | 2.3, 3.4, 4.5 | 5.0, 12.3, **32** | 12 ms |
+| Move 4 | 0.9, 2.1, 6.6 | 2.6, 5.0, 6.8 | 5.4, 9.0, **27** | 29 ms |
+| Move 5, whose start may be 3 s late | 4.3, 4.6, 22 | 5.7, 6.8, 23 | 7.7, 11.4, **69** | 29 ms |
+| Move 6, behind 1 Gbit/s | 3.3, 3.8, 12 | 9.6, 15.4, 16.5 | 11.1, 17.4, **66** | 29 ms |
+
+Thirty of the 50 machines had a mean read latency of at most 1 ms, and eight had 12 to 30 ms. The trouble began when the harness evicted the files, before the move. One sampled machine then read 70 MB/s, waited for its disk
+46–70% of the time, and needed up to 91 s for a commit. Some deliveries found the database locked by a local writer. The shares of CPU and disk for all machines were lost with the harness's result.
+
+**Is it the new merge or the checkpoints?** The same machines then ran the offices of cc2f56ca, which precedes those changes, with the same relays. Three moves took 21 s, 37 s and over 35 s. Half of the offices had committed
+after 6.0–7.3 s, and 90% after 8.5–9.9 s. So the machines explain most of the loss against 8.2 s. The older offices' tails were shorter, and the runs did not alternate, so a regression on slow disks is not excluded.
+
+Behind 1 Gbit/s, the last chunk arrived after 16.5 s, where the bytes need 12 to 13. That is one move, so it does not show that the tail is gone. The uplink did not fail in these runs.
+
+What stands in the way of 5 s is thus unchanged: 0.9 s of closure, 2 s of transfer, and the slowest of 50 machines, which must read about 150 MB of evicted pages for each moving office.
+
+## One machine, beside earlier versions
+
+`full-slices --offices 8 --gainers 5 --losers 1 --moves 1 --seconds 12 --relays 1` alternated two builds on an idle machine with 32 cores. Four offices were exact in each run.
+
+| Old commit | Seconds | New commit | Seconds | Ratio of medians |
+|---|---|---|---|---|
+| 19bce54 | 15.9, 18.2, 14.8 | e546f431 | 1.87, 1.95, 1.68 | 8.5 |
+| e9e46175 | 3.31, 3.31, 3.25 | 6acb2acb | 2.06, 1.76, 1.76 | 1.9 |
+
+Against e9e46175, 0.9 s of the gain is the first message, and 0.4 to 0.8 s the offices. Six moving offices do not load this machine's disk, which is where most of the fleet's gain is.

@@ -82,6 +82,10 @@ These had enough CPU time. All had tills, and all but one had edges.
 | 194558f3, 32 shared cores | `wholesale` 410, local data | 74 | 2,963 | 8,158 | 2,041 | 3.4 s | Failed: 16 |
 | With the fixes of 14 and 16, the same cores | `wholesale` 410 again | 64 | 2,505 | 7,972 | 2,011 | 15.0 s | Passed, but lost no migration |
 | The same | `wholesale` 411, only failovers that lose commits, no edges | 12 | 14,038 | 22,877 | | 2.1 s | Passed, with 543 writes rejected as `lost_schema` |
+| 6acb2acb, 8 idle cores | `wholesale` 410, local data | 65 | 2,383 | 7,873 | 2,048 | | Passed |
+| The same | `libraries` 407 | 66 | 3,400 | 7,442 | | | Passed |
+| The same | `clinics` 403 | 149 | 4,834 | 14,600 | | | Passed |
+| The same | `freight` 412 | 202 | 7,384 | 18,892 | | | Passed |
 
 No run of the product had a wrong office state, a lost, duplicated or partial write, or lost local data. One had writes with wrong values.
 
