@@ -216,6 +216,8 @@ after 6.0–7.3 s, and 90% after 8.5–9.9 s. So the machines explain most of th
 
 Behind 1 Gbit/s, the last chunk arrived after 16.5 s, where the bytes need 12 to 13. That is one move, so it does not show that the tail is gone. The uplink did not fail in these runs.
 
+`verify` of three offices at once had not ended after 5.5 minutes, when the machines were released.
+
 What stands in the way of 5 s is thus unchanged: 0.9 s of closure, 2 s of transfer, and the slowest of 50 machines, which must read about 150 MB of evicted pages for each moving office.
 
 ## One machine, beside earlier versions

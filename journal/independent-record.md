@@ -97,6 +97,7 @@ No run of the product had a wrong office state, a lost, duplicated or partial wr
 | 37931da5 | 16 rounds of up to 60,000 rows with extreme numbers and patterned strings, to SQLite, PostgreSQL and through an edge, with kills, a local trigger and a local writer | Equal to the source |
 | 37aa4397 | `tools/planted-bugs` with both `edge-*` patches | Both detected: 6 disks, and 2,735 of 3,596 states |
 | 194558f3 | 10,000 seeds of the simulation, a quarter with edges | 14 failed. In 13, an edge could not prepare a delivery and made the office reconnect. In one, the checker did not expect a row to be held behind a unique conflict with a row whose delete had been refused. At 6a393ea6, that seed and 12 of the 13 were repeated, and passed. |
+| 6acb2acb | The same 10,000 seeds | All passed. |
 | 92be0dc0 | 1,250 writes that race with reused and swapped keys and unique values, in savepoints too, while the relay is paused or its feed blocked | No foreign row was referenced or delivered. |
 
 ## What broke
